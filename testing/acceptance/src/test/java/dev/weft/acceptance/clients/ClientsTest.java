@@ -74,13 +74,18 @@ final class ClientsTest {
 
     @Test
     void theNpmClient() {
-        Path folder = Distribution.sourceRoot().resolve("testing/acceptance/src/test/node");
-        Stream<String> start = Stream.of(
-                "node",
-                folder.resolve("run-sql.js").toString(),
-                cluster.server(2).toString(),
-                SCHEMA);
-        assertTranscript(Command.run(Stream.concat(start, SESSION.stream()).toList(), Map.of("no_proxy", "*")));
+        assertTranscript(npmClient(SESSION));
+    }
+
+    @Test
+    void theNpmClientGetsTheRowsOfRepeatedQueriesAndLookups() {
+        List<String> statements = new ArrayList<>();
+        List<String> rows = new ArrayList<>();
+        for (int x = 1; x <= 5; x++) {
+            statements.addAll(List.of("SELECT min(x) FROM points", "SELECT x, side FROM points WHERE x = " + x));
+            rows.addAll(List.of("-99", x + "\tright"));
+        }
+        assertThat(npmClient(statements).orThrow().out().lines()).containsExactlyElementsOf(rows);
     }
 
     @Test
@@ -183,6 +188,16 @@ final class ClientsTest {
         assertThat(values(metadata.getColumns("weft", null, "%", "block"), "TYPE_NAME"))
                 .containsOnly("matrix");
         assertThat(values(metadata.getTypeInfo(), "TYPE_NAME")).contains("matrix");
+    }
+
+    private static Command npmClient(List<String> statements) {
+        Path folder = Distribution.sourceRoot().resolve("testing/acceptance/src/test/node");
+        Stream<String> start = Stream.of(
+                "node",
+                folder.resolve("run-sql.js").toString(),
+                cluster.server(2).toString(),
+                SCHEMA);
+        return Command.run(Stream.concat(start, statements.stream()).toList(), Map.of("no_proxy", "*"));
     }
 
     private static void assertTranscript(Command client) {

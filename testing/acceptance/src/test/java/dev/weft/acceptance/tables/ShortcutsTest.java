@@ -86,7 +86,7 @@ class ShortcutsTest {
         writer.execute("""
                 CREATE TABLE items WITH (bucketed_by = ARRAY['id'], bucket_count = 2) AS
                 SELECT id, id % 7 kind, 'item ' || CAST(id AS varchar) name, id / 8e0 price FROM UNNEST(sequence(1, 10000)) t(id)""");
-        sharing = new PlainClient(LocalCluster.shared().server(1), Map.of())
+        sharing = new PlainClient(LocalCluster.shared().server(1), Map.of("User-Agent", "Trino Python Client/0.336.0"))
                 .with("User", "ann")
                 .with("Catalog", "weft")
                 .with("Schema", "shortcuts")
@@ -245,6 +245,19 @@ class ShortcutsTest {
         writer.execute("DROP TABLE stock");
         assertThat(sharing.run("SELECT sum(amount) FROM shown").rows()).contains("does not exist");
         assertThat(direct.run("SELECT * FROM shown WHERE id = 1").rows()).contains("does not exist");
+    }
+
+    @Test
+    void aClientThatIsNotKnownToReadTheFirstReplyGetsItsRowsInALaterOne() {
+        PlainClient unknown = new PlainClient(sharing.gateway(), Map.of()).with("User", "ann");
+        for (String sql : List.of(
+                "SELECT count(DISTINCT kind) FROM weft.shortcuts.items",
+                "SELECT id FROM weft.shortcuts.items WHERE id = 7")) {
+            Await.until("a shortcut takes " + sql, () -> !unknown.run(sql).computed());
+            JsonNode first = unknown.post(sql);
+            assertThat(first.has("nextUri")).as(sql).isTrue();
+            assertThat(unknown.finish(unknown.next(first)).rows()).isEqualTo("[[7]]");
+        }
     }
 
     @Test

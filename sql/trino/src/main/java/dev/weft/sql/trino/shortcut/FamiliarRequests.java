@@ -100,6 +100,7 @@ final class FamiliarRequests extends HttpFilter {
     private static boolean postsShortStatement(HttpServletRequest request) {
         return request.getMethod().equals("POST")
                 && request.getRequestURI().equals("/v1/statement")
+                && ShortcutReplies.readsFirstReply(request.getHeader("User-Agent"))
                 && request.getContentLengthLong() > 0
                 && request.getContentLengthLong() <= BYTES_MAX
                 && request.getHeader("Content-Encoding") == null
