@@ -167,3 +167,28 @@ The list is frozen: a promise is kept by fixing the system, and never by changin
 | P118 | A cancelled or killed statement stops using processors. | docs/analysts.md | about 2 s |
 | P119 | A query that needs too much memory, or a hostile client, fails by itself within the listed limits, and does not bring a node down. | docs/analysts.md; docs/tables.md | 40% of the heap; the tables of limits |
 | P120 | Trino's clients work unchanged. | README.md; docs/clients.md |  |
+
+## Models: what format 3 adds
+
+Someone who had not written the code took these from the documents at 1a0d90f7. Where one names an earlier row, it is the documents' present limit to that row.
+
+| | Promise | Source | Numbers |
+|---|---|---|---|
+| M1 | In 8 bits, weights and predictions have the same bits with and without the library, on any processor and layout, and after any fault; a cluster may mix kernels, and system.nodes names each. | docs/models.md; docs/operating.md |  |
+| M2 | Defaults follow from the definition and the rows alone. A stored version predicts what it did, by its own definition, whatever is altered later. | docs/models.md; docs/versions.md |  |
+| M3 | Bits are equal within a release (P6, P54, P73), and an 8-bit model's export differs by more than rounding (P52). | docs/guarantees.md; docs/export.md | probabilities by 0.03 |
+| M4 | Each pass is a uniform permutation of the rows, however they repeat (P64). | docs/guarantees.md | later passes of a large source: within 16 to 32 MB |
+| M5 | A trial has the bits of a model with its options, only the best is committed, and with a budget of rows no fault changes the outcome. | docs/search.md; docs/guarantees.md | 12 at a time |
+| M6 | A search whose best trial is withheld, or does not beat the model, leaves it its options and weights. | docs/search.md |  |
+| M7 | A widened version predicts what its parent does, and is published if that was. | docs/search.md | to rounding if normalised or in 8 bits |
+| M8 | Only REFIT, a promotion or a restore changes an encoding (P66). New inputs change no prediction until they are trained; a refit that may change one is not published. | docs/versions.md | to rounding; new classes share 0.1% |
+| M9 | A refit moves no row across the holdout unless there is no id, and then says so; a promoted model brings its own (P67). | docs/guarantees.md |  |
+| M10 | Widening, REFIT, PROMOTE and RESTORE each commit the next version under P1 to P9, whole or not at all, and keep versions, tags, grants and schedule. A promoted version has its original's bits. | docs/versions.md; docs/guarantees.md | needs what P84 does |
+| M11 | Views and clients score throughout such changes, each answer from one version. Classes keep their positions, and a new column that an input lacks is NULL, with a warning. | docs/versions.md |  |
+| M12 | The scalar predict gives what the table function does, as fast, and both take parameters. A LIMIT, or a WHERE on the input, comes before scoring. | docs/scoring.md; CHANGELOG.md |  |
+| M13 | Contributions add up to the score less the baseline; drift, pr_auc, calibration_error and thresholds compute what they name. | docs/scoring.md | exact to 8 features; drifted from 0.1 |
+| M14 | A job pins an attached table's snapshot and columns, or a folder's files, and gets the bits of a stored copy. It waits out an outage, and fails if what it needs is expired, removed or changed. | docs/attached-catalogs.md; docs/guarantees.md |  |
+| M15 | Untrained weights are never published. A result that skipped many rows or is no better than a constant is withheld (P80), and scoring and export then refuse the latest version unless it is named (P45). | docs/versions.md | 2% unknown labels; three margins |
+| M16 | Replacing a model keeps its grants and schedule, and is refused while a version has a tag other than published. | docs/versions.md |  |
+| M17 | Scoring converts a column of another type as training would, or refuses it; an unseen value scores as a usual one, and a wild number as its bound. | docs/training-data.md; docs/scoring.md |  |
+| M18 | A job leaves a node that is announced to be away at a commit, and loses no iteration; a node that returns joins between two iterations. | docs/guarantees.md; docs/models.md | waits a minute at most |
