@@ -56,6 +56,10 @@ final class ScalarPredictTest {
             strings = {
                 "SELECT id, $.prediction, $.probabilities[2] FROM # ORDER BY id",
                 "SELECT id FROM # WHERE $.prediction AND id % 3 = 0 ORDER BY $.probabilities[2], id LIMIT 40",
+                "SELECT id, $.probabilities[2] FROM # ORDER BY y DESC NULLS FIRST, id OFFSET 3 LIMIT 400",
+                "SELECT id FROM # WHERE $.prediction ORDER BY id LIMIT 40",
+                "SELECT id FROM # ORDER BY carrier, $.probabilities[2], id LIMIT 40",
+                "SELECT count(c) FROM (SELECT $.prediction AS c FROM # LIMIT 40)",
                 "SELECT $.prediction, count(*), max($.probabilities[1]) FROM # GROUP BY $.prediction ORDER BY 1",
                 "SELECT $.probabilities[2] FROM # GROUP BY x, y, carrier, $ HAVING $.prediction ORDER BY 1",
                 "SELECT id, rank() OVER (ORDER BY $.probabilities[2]) FROM # ORDER BY id",
@@ -108,6 +112,18 @@ final class ScalarPredictTest {
                 "CREATE VIEW scored AS SELECT id, predict('calls', ROW(IF(id = 7, x, fail('scored')) AS x, y, carrier)).probabilities[2] AS risk FROM p");
         assertThat(sql.value("SELECT risk FROM scored WHERE id = 7"))
                 .isEqualTo(sql.value("SELECT r.probabilities[2] FROM expected WHERE id = 7"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT prediction FROM TABLE(predict('calls', TABLE(p))) LIMIT 5                       | count = 5
+            SELECT score FROM TABLE(explain_prediction('calls', TABLE(p))) LIMIT 5                 | count = 5
+            SELECT predict('calls', ROW(x, y, carrier)).prediction FROM p OFFSET 2 LIMIT 5         | count = 7
+            SELECT prediction FROM TABLE(predict('calls', TABLE(p))) ORDER BY day DESC, id LIMIT 5 | count = 5
+            SELECT predict('calls', ROW(x, y, carrier)) FROM p WHERE x > 0 ORDER BY id LIMIT 5     | count = 5
+            SELECT prediction FROM TABLE(predict('calls', TABLE(p))) WHERE id % 977 = 0            | 977""")
+    void rowsThatWouldBeDroppedAreNotScored(String query, String cut) {
+        assertThat(plan(query)).containsSubsequence("TableFunctionProcessor", cut);
     }
 
     @Test
