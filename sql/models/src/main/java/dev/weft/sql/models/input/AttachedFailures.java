@@ -50,12 +50,20 @@ final class AttachedFailures {
             "java.net.SocketException",
             "java.io.InterruptedIOException",
             "javax.net.ssl.SSLException",
-            "org.apache.http.ConnectionClosedException",
-            "org.apache.hc.core5.http.ConnectionClosedException",
             "software.amazon.awssdk.core.exception.SdkClientException",
             "org.apache.iceberg.exceptions.ServiceFailureException",
             "org.apache.iceberg.exceptions.ServiceUnavailableException",
             "org.apache.thrift.transport.TTransportException");
+
+    /**
+     * What a client throws when it gets no proper answer. A failed query does not name the superclasses of the connectors' types, so
+     * these go by their own names. A bare RESTException is a status that the protocol does not know, such as a proxy's 502.
+     */
+    private static final Pattern UNANSWERED = Pattern.compile(String.join(
+            "|",
+            "org\\.apache\\.(hc|http)\\..*",
+            "software\\.amazon\\..*TimeoutException",
+            "org\\.apache\\.iceberg\\.exceptions\\.RESTException"));
 
     private AttachedFailures() {}
 
@@ -80,11 +88,16 @@ final class AttachedFailures {
             return Optional.of(new FeedException(
                     "The model's source needs a file that has been removed, or may not be read: " + reason, failure));
         }
-        boolean outage = !Collections.disjoint(kinds, UNREACHABLE)
+        boolean outage = causes.stream().anyMatch(AttachedFailures::isUnreachable)
                 || (Collections.disjoint(kinds, DAMAGED) && causes.stream().anyMatch(Diagnosis::isFaultOfTheCluster));
         String message = "Cannot read the model's source: " + reason;
         return Optional.of(
                 outage ? new ClusterException(message, failure) : new SuspectFailure(message, false, failure));
+    }
+
+    private static boolean isUnreachable(RemoteFailure cause) {
+        return !Collections.disjoint(cause.types(), UNREACHABLE)
+                || cause.types().stream().limit(1).anyMatch(UNANSWERED.asMatchPredicate());
     }
 
     private static boolean isOfACatalog(ErrorCode code, Set<String> kinds, List<RemoteFailure> causes) {
@@ -95,7 +108,7 @@ final class AttachedFailures {
         }
         // A file counts as damaged if the store fails in the middle of a page's header.
         if (code.equals(StandardErrorCode.NOT_SUPPORTED.toErrorCode())) {
-            return !Collections.disjoint(kinds, UNREACHABLE)
+            return causes.stream().anyMatch(AttachedFailures::isUnreachable)
                     || kinds.contains("software.amazon.awssdk.services.s3.model.S3Exception");
         }
         return code.getType() != ErrorType.USER_ERROR

@@ -11,6 +11,9 @@ import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.store.LostFileException;
 import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.Diagnosis.Outlook;
+import io.trino.spi.ErrorCode;
+import io.trino.spi.ErrorCodeSupplier;
+import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.EOFException;
@@ -64,6 +67,20 @@ final class SourceFailuresTest {
                 .map(cause -> diagnosis(StandardErrorCode.NOT_SUPPORTED, RemoteFailure.of(cause))
                         .outlook())
                 .containsExactly(Outlook.PASSING, Outlook.FINAL);
+    }
+
+    @Test
+    void aCatalogServiceIsWaitedForUnlessItHasAnswered() {
+        ErrorCodeSupplier code = () -> new ErrorCode(0x0504_000d, "ICEBERG_CATALOG_ERROR", ErrorType.EXTERNAL);
+        assertThat(List.of(
+                        "org.apache.hc.client5.http.HttpHostConnectException",
+                        "org.apache.hc.core5.http.NoHttpResponseException",
+                        "org.apache.iceberg.exceptions.RESTException",
+                        "org.apache.iceberg.exceptions.NotAuthorizedException"))
+                .map(type -> SourceFailures.translate(
+                        new TrinoException(code, "It failed"), List.of(new RemoteFailure(List.of(type), "No"))))
+                .map(failure -> Diagnosis.of(failure).outlook())
+                .containsExactly(Outlook.PASSING, Outlook.PASSING, Outlook.PASSING, Outlook.SUSPECT);
     }
 
     private static Diagnosis diagnosis(StandardErrorCode code, RemoteFailure cause) {
