@@ -107,6 +107,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [What had been admitted](admitted-faults.md) | What became of each fault that the documents admitted before the fixes |
 | [Checking them again](promise-checks.md) | Every check of that list since the bugs were fixed |
 | [What checks the other promises](promise-coverage.md) | The test or rule for each promise that the outside checker does not judge |
+| [Checking the promises on models](model-promise-checks.md) | Searches, changed models, mixed kernels and Iceberg sources under faults |
 | [The fault campaign](fault-campaign.md) | Every run of the promise checker on real processes, and what it found |
 | [Simulation](simulation.md) | Whole clusters on a fake clock, from a seed, and 1,000 nodes |
 | [Static checks](static-checks.md) | Error Prone and the others, for new files only |
