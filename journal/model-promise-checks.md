@@ -29,6 +29,7 @@ All were on a shared Zen 5 EPYC, at a load of up to 110.
 | 4610202 | The same | `large`, 6 faults | 443 | Held |
 | 4610201 | The same | `changes search lake`, 5 faults | 812 | **[The service's outage failed the job](bugs/outage-of-a-catalog-service-failed-a-job.md)** |
 | 4610201 | With that fix | The same, 7 faults | 892 | Held |
+| 4610203 | The same | The same, 8 faults | 903 | Held |
 
 The checker at first took a refusal for a broken promise: a refit is told to try again while a block is on only one machine that is up, as the manual says. It now checks that nothing changed, and tries again.
 
