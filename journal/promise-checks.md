@@ -329,3 +329,15 @@ The logs showed one blemish, which is left: a leader that is deposed while it pl
 
 **The new clients can fail.** In a scratch build whose `Basis` always held, 30 s on two nodes without faults broke `LOOKUPS_FRESH` 186 times, `WRITES_KEPT` 230 times and `NEVER_BACKWARDS` 5 times.
 The visitors of `--guarded` now ask for a shared result too, which has not been run. Nor has any run had `--chores`, `--backups` or `--releases`, or added a node for the balancer to fill.
+
+### The older reproductions, on 1a0d90f7
+
+All 161 but H4 ran once, five at a time on twelve shared cores, at a load of about 100, in 41 minutes. **158 held, none was broken, and 3 were undecided.** None met the limit of 900 s.
+
+| Script | Why it stopped | Afterwards |
+|---|---|---|
+| G5 | A shared answer came in the first reply, which was [a real fault](bugs/clients-missed-rows-in-the-first-reply.md) | With the fix it holds as it is |
+| B14 | [A new default](wrong-by-default.md#outside-scripts-that-a-new-default-stops) refuses its drain | A copy with `--force` holds |
+| F3 | A new default withholds its model | A copy that names the version holds |
+
+To let B14 and F3 run as they are, a drain would have to give up a copy unasked, and `predict` use a withheld version. So both stay stopped, and the changelog has their steps.

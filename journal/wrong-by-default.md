@@ -31,7 +31,7 @@ Each is shown by a test of ours instead, which someone who wrote neither has com
 |---|---|---|
 | Case 09, class weights | Its ninth night is 2.9% worse in the weighted loss and is rightly withheld, and it then scores without a version | `PublishingTest.withClassWeightsEachNightIsJudgedByTheWeightedLossOfAllItsRows` |
 | F3, a holdout of repeated rows | Its rows have no signal, so its model is no better than a constant, and it scores without a version | `feed/repeated-rows.sql` |
-| B14, a drained gateway that leads | It drains one of three machines without `--force` | `DrainedLeaderTest`. It was judged slightly weaker, since it repeats `TRAIN` for 180 s where the script sends one and waits 60 |
+| B14, a drained gateway that leads | It drains one of three machines without `--force` | `DrainedLeaderTest`. It was judged slightly weaker while it repeated `TRAIN` for 180 s. Like the script, it now sends one and waits 60 |
 
 ## What the second looks found
 

@@ -17,4 +17,5 @@ By its source, the client for Go has no field for rows in that reply either. The
 **Fix.** The first reply has rows only if the `User-Agent` is that of the JDBC driver or of the Python client. Every other client is told that its statement is queued, and gets the same answer with its next request.
 A list of the clients that fail would spare more of them that request, but each one that we had not heard of would get wrong answers.
 
-**Cost.** Those other clients make two requests, and both pass through JAX-RS.
+**Cost.** Those other clients make two requests, and both pass through JAX-RS. One client on one node of a shared Zen 5 EPYC made 1,500 lookups each way, four times in turn, while the JVM warmed up.
+The medians were 6.3, 4.3, 2.7 and 1.5 ms with one request, and 10.7, 7.9, 5.3 and 4.7 ms with two. The clients for Go and Python were read, not run.
