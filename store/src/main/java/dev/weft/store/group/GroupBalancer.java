@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 public final class GroupBalancer {
     /** What the last round of maintenance found. */
     public interface Facts {
+        /** Only those of tables. A job's files come and go within minutes, and moves that followed them would never end. */
         long bytes(CopyGroup group);
 
         /** Whether all of the group's holders have answered, and have all its files. */

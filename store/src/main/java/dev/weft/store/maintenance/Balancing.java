@@ -80,7 +80,7 @@ final class Balancing {
         return new GroupBalancer.Facts() {
             @Override
             public long bytes(CopyGroup group) {
-                return findings.live().bytes(group.id());
+                return findings.live().tableBytes(group.id());
             }
 
             @Override

@@ -56,6 +56,12 @@ final class Reachability {
     private static final class GroupFiles {
         final Map<FileRef, Integer> references = new ConcurrentHashMap<>();
         long bytes;
+        long tableBytes;
+
+        void count(FileRef file, int change) {
+            bytes += change * file.size();
+            tableBytes += file.id().isKept() ? change * file.size() : 0;
+        }
     }
 
     private final Map<Integer, GroupFiles> filesByGroup = new ConcurrentHashMap<>();
@@ -143,6 +149,11 @@ final class Reachability {
         return groupFiles == null ? 0 : groupFiles.bytes;
     }
 
+    long tableBytes(int group) {
+        GroupFiles groupFiles = filesByGroup.get(group);
+        return groupFiles == null ? 0 : groupFiles.tableBytes;
+    }
+
     Change lastChange(int group) {
         return changes.getOrDefault(group, new Change(Set.of(), Set.of()));
     }
@@ -173,7 +184,7 @@ final class Reachability {
         FileRef file = link.file();
         GroupFiles groupFiles = filesByGroup.computeIfAbsent(file.group(), _ -> new GroupFiles());
         if (groupFiles.references.merge(file, 1, Integer::sum) == 1) {
-            groupFiles.bytes += file.size();
+            groupFiles.count(file, 1);
             changeOf(file).added().add(file);
         }
         if (file.manifest() && manifests.add(link, 1) == 0) {
@@ -200,7 +211,7 @@ final class Reachability {
         if (groupFiles.references.compute(file, (_, count) -> count == 1 ? null : count - 1) != null) {
             return;
         }
-        groupFiles.bytes -= file.size();
+        groupFiles.count(file, -1);
         if (groupFiles.references.isEmpty()) {
             filesByGroup.remove(file.group());
         }

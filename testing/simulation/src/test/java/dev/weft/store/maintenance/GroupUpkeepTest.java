@@ -138,6 +138,18 @@ final class GroupUpkeepTest {
     }
 
     @Test
+    void checkpointsWithThreeCopiesCauseNoMoves() {
+        start(6);
+        writeEverywhere(5);
+        runUntilNothingMoves();
+        for (int version = 0; version < 12; version++) {
+            commit(nodes.getFirst(), CopyPlacement.upTo(3), 100_000);
+            runRounds(1);
+            assertThat(groups()).noneMatch(CopyGroup::moving);
+        }
+    }
+
+    @Test
     void aLargeGroupThatWasNeverSealedTakesOneMoreFileAndIsStillRepaired() {
         GroupSize small = size;
         size = new GroupSize(1L << 40);
