@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 540, 523 are fixed and 17 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 546, 529 are fixed and 17 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -148,6 +148,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
 | WRONG | [A `WITH` query or a view that a statement used twice had two results](query-used-twice-had-two-results.md) |  | fixed |
 | WRONG | [An infinite `REAL` was not found in a list of doubles](infinite-real-was-not-found-in-a-list-of-doubles.md) |  | fixed |
+| WRONG | [Trino's JavaScript client got no rows from a repeated query or a lookup](clients-missed-rows-in-the-first-reply.md) |  | fixed |
 | CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
@@ -192,6 +193,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A folder that was copied into place was empty after a loss of power](copied-folder-was-not-synced.md) |  | fixed |
 | LOSS | [A move could end although a holder had found its copy bad since it reported](move-ended-on-stale-reports.md) |  | fixed |
 | LOSS | [A write could lie only on nodes without their disks, if every other node had once replaced a disk too](writes-passed-over-the-one-node-with-its-disk.md) |  | fixed |
+| LOSS | [A write could lie only on nodes without their disks, if one of those disks had held nothing](writes-relied-on-a-node-whose-mislaid-disk-held-nothing.md) |  | fixed |
 | WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [The drain of all holders of a file asked for a machine that would not help](drain-of-all-holders-asked-for-another-machine.md) |  | fixed |
@@ -221,6 +223,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`weft status` said that no copies were missing when all of a file's were](status-hid-lost-files.md) | B8 | fixed |
 | PROMISE | [A file that was lost or out of reach, or too few machines for a new one, reached clients as an internal error](store-failures-were-internal-errors.md) |  | fixed |
 | PROMISE | [A gateway that ran, but whose catalog stood still, stopped the deletion of every file in the cluster](stuck-gateway-stopped-all-collection.md) |  | fixed |
+| PROMISE | [A restore gave up after trying a few nodes with dead disks, though others were sound](restore-gave-up-on-a-few-dead-disks.md) |  | fixed |
+| PROMISE | [Tables' files moved to and fro for as long as a job ran](balancer-chased-a-jobs-files.md) |  | fixed |
 
 ## Models
 
@@ -306,6 +310,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A column without a name stopped a model once its source was sliced](unnamed-column-stopped-a-grown-source.md) | F8 | fixed |
 | PROMISE | [A model with a holdout, rows that repeat and a column without a name could not be trained](unnamed-column-stopped-a-holdout-of-copies.md) |  | fixed |
 | PROMISE | [`weft_models_withheld` fell to 0 once the job of a withheld result was forgotten](withheld-result-was-forgotten-with-its-job.md) |  | fixed |
+| PROMISE | [A limit came after scoring unless every column was selected](limit-came-after-scoring.md) |  | fixed |
+| PROMISE | [A short outage of a catalog service failed a job](outage-of-a-catalog-service-failed-a-job.md) |  | fixed |
 
 ## Loading, backups and attached catalogs
 

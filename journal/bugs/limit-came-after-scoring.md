@@ -1,7 +1,7 @@
 # A limit came after scoring unless every column was selected
 
 - **Area:** models
-- **Class:** SLOW
+- **Class:** PROMISE
 - **State:** fixed
 - **Found by:** a check of the promises on models, on 1a0d90f7
 - **Reproduction:** none
