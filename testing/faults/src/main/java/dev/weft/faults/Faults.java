@@ -131,6 +131,37 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--joins", description = "Also read the tables through joins.")
     private boolean joins;
 
+    /**
+     * This puts background merges under faults; the gain is coverage, not speed. It is off so that a seed keeps its
+     * workload. Turn it on after a change to merging or to tables' commits. See journal/promise-checks.md.
+     */
+    @Option(
+            names = "--trickle",
+            description = "Also append, update and delete in a table that only the cluster merges.")
+    private boolean trickle;
+
+    /**
+     * This lets the rule on history be judged; the gain is coverage, not speed. It is off because kept files hide that
+     * they were collected too soon, and no space returns within a run. Turn it on after a change to tables' versions.
+     * See journal/promise-checks.md.
+     */
+    @Option(names = "--history", description = "Keep a day of history, read the past, and bring a dropped table back.")
+    private boolean history;
+
+    /**
+     * This puts the restore of one table under faults; the gain is coverage, not speed. It is off because it needs
+     * --backups. Turn it on after a change to restores. See journal/promise-checks.md.
+     */
+    @Option(names = "--restore-tables", description = "With --backups, restore a table from each while nodes fail.")
+    private boolean restoresTables;
+
+    /**
+     * This puts balancing under faults; the gain is coverage, not speed. It is off because the usual tables are too small
+     * to move, and a larger one slows the run. Turn it on after a change to placement. See journal/promise-checks.md.
+     */
+    @Option(names = "--added-nodes", description = "So many of the workers join only when the faults begin.")
+    private int addedNodes;
+
     @Option(names = "--dir", description = "A new folder for the logs and the record. Default: a temporary one.")
     private Path dir;
 
@@ -267,7 +298,7 @@ public final class Faults implements Callable<Integer> {
         if (possible.size() < wanted.size()) {
             System.out.println("Without root, nftables and xfsprogs the only faults are " + possible);
         }
-        if (nodes <= gateways || gateways < 3 || possible.isEmpty()) {
+        if (nodes <= gateways || nodes - addedNodes < gateways || gateways < 3 || possible.isEmpty()) {
             throw new IllegalArgumentException(
                     "A run needs three gateways or more, a worker, and a kind of fault that is possible here");
         }
@@ -275,11 +306,13 @@ public final class Faults implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "Nodes on loopback ask for no password, so --guarded needs root, nftables and xfsprogs");
         }
-        var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory, threads);
+        var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory, threads, history);
         try (var rig = new Rig(blueprint, folder, possible.contains(Kind.CLOCK_JUMP))) {
+            rig.start(nodes - addedNodes);
             List<URI> urls = IntStream.range(0, gateways).mapToObj(rig::url).toList();
             Workload workload = start(gateways(urls, guarded ? rig.secret() : null, folder), nodes, folder, recorder);
             workload.auditDisks(rig::disksHolding);
+            rig.start(nodes);
             new Nemesis(rig, workload.operator(), recorder, seed, possible, stormShare)
                     .run(faults, recorder.now() + seconds * 1000L);
             workload.finish();
@@ -289,7 +322,7 @@ public final class Faults implements Callable<Integer> {
     private void watchCluster(Path folder, Recorder recorder) throws IOException, InterruptedException {
         List<Gateway> given = gateways(servers, secret, folder);
         Workload workload = start(
-                given, given.getFirst().query("SELECT 1 FROM system.nodes").size(), folder, recorder);
+                given, given.getFirst().query("SELECT 1 FROM system.nodes").size() + addedNodes, folder, recorder);
         System.out.println("READY: inject faults for " + seconds + " s, then leave every node up");
         Thread.sleep(Duration.ofSeconds(seconds));
         System.out.println("Finishing");
@@ -300,13 +333,22 @@ public final class Faults implements Callable<Integer> {
         var design = new Design(widths, embeds ? keys : 0, handWritten, modelOptions);
         var shape = new Shape(design, batchSize, iterations, commitEvery, bulkRows, imports, variesLayout);
         var workload = new Workload(servers, size, recorder, seed, shape, folder);
-        workload.runWithoutFaults();
+        workload.runWithoutFaults(size - addedNodes);
+        if (addedNodes > 0) {
+            workload.addBallast();
+        }
+        if (trickle) {
+            workload.addTrickle();
+        }
         workload.start();
         if (backups) {
-            workload.addBackups(breaksRestores);
+            workload.addBackups(breaksRestores, restoresTables);
         }
         if (chores) {
             workload.addChores();
+        }
+        if (history) {
+            workload.addHistory();
         }
         if (joins) {
             workload.addJoins();

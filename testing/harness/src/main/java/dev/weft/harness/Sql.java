@@ -1,6 +1,7 @@
 package dev.weft.harness;
 
 import io.trino.jdbc.TrinoConnection;
+import io.trino.jdbc.TrinoResultSet;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -25,6 +26,7 @@ public final class Sql implements AutoCloseable {
     public record Result(List<String> columns, List<List<Object>> rows, long updateCount) {}
 
     private final Connection connection;
+    private boolean tookShortcut;
 
     private Sql(Connection connection) {
         this.connection = connection;
@@ -67,10 +69,19 @@ public final class Sql implements AutoCloseable {
             if (!statement.execute(sql)) {
                 return new Result(List.of(), List.of(), statement.getLargeUpdateCount());
             }
-            return read(statement.getResultSet());
+            ResultSet results = statement.getResultSet();
+            Result result = read(results);
+            tookShortcut = results instanceof TrinoResultSet own
+                    && own.getStats().getRootStage().isEmpty();
+            return result;
         } catch (SQLException e) {
             throw new Failure(e);
         }
+    }
+
+    /** Whether the last rows came without a query's stages, as a shared result or on the short path. */
+    public boolean tookShortcut() {
+        return tookShortcut;
     }
 
     /** Runs a statement, and returns the number of rows changed. */

@@ -6,6 +6,7 @@ import dev.weft.faults.record.Event;
 import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Event.Fault;
 import dev.weft.faults.record.Event.Setup;
+import dev.weft.faults.record.Event.Shortcut;
 import dev.weft.faults.record.Event.Trouble;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +15,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The record of a run, with its events sorted by their start. */
-public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Trouble> troubles) {
+public record History(
+        Setup setup, List<Call> calls, List<Fault> faults, List<Trouble> troubles, List<Shortcut> shortcuts) {
     /** What a read of a model without versions sees. */
     static final long NO_VERSION = -1;
 
@@ -40,7 +42,8 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
                 all(events, Fault.class)
                         .sorted(Comparator.comparingLong(Fault::start))
                         .toList(),
-                all(events, Trouble.class).toList());
+                all(events, Trouble.class).toList(),
+                all(events, Shortcut.class).toList());
     }
 
     private static <T> Stream<T> all(List<Event> events, Class<T> type) {
@@ -58,7 +61,7 @@ public record History(Setup setup, List<Call> calls, List<Fault> faults, List<Tr
 
     History withoutNightlyModels() {
         return new History(
-                setup, calls.stream().filter(call -> !call.isNightly()).toList(), faults, troubles);
+                setup, calls.stream().filter(call -> !call.isNightly()).toList(), faults, troubles, shortcuts);
     }
 
     /** The answers that tell which version is the latest. */

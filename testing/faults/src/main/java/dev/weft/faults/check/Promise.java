@@ -16,6 +16,8 @@ public enum Promise {
     SOURCE_UNCHANGED("tables hold what was written, and nothing else", TableRules::unchanged),
     WRITES_KEPT("no confirmed write is lost or doubled", TableRules::writesKept),
     DELETES_KEPT("deleted rows do not come back", TableRules::deletesKept),
+    MERGES_UNNOTICED("a merge makes no version and fails no statement", MergeRules::goUnnoticed),
+    HISTORY_HOLDS("earlier versions and dropped tables are kept as they were", HistoryRules::holds),
     UPDATES_IN_ORDER("updates of a row are made once, in one order", MarkRules::oneOrder),
     LOOKUPS_FRESH("a lookup shows every update confirmed before it", MarkRules::lookupsAreFresh),
     REFUSALS_CHANGE_NOTHING("a write that is said to have changed nothing has not", ErrorRules::refusalsChangeNothing),

@@ -2,6 +2,7 @@ package dev.weft.faults.check;
 
 import dev.weft.faults.check.Recoveries.Recovery;
 import dev.weft.faults.record.Ask;
+import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Event.Fault;
 import java.io.PrintStream;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class Report {
                         .toList()));
         out.println(history.faults().size() + " faults: "
                 + count(history.faults().stream().map(Fault::kind).toList()));
+        printUnseenWork(history, out);
         printErrors(history, out);
         printRecoveries(Recoveries.in(history), out);
         boolean allKept = true;
@@ -48,6 +50,20 @@ public final class Report {
             violations.stream().limit(EXAMPLES).forEach(violation -> out.println("         " + violation));
         }
         return allKept;
+    }
+
+    /** Shows that the rules had something to judge where no client asks for the work. */
+    private static void printUnseenWork(History history, PrintStream out) {
+        out.println("Answers without a query: " + history.shortcuts().size());
+        List<Call> looks = history.answers(Ask.MERGES);
+        if (!looks.isEmpty()) {
+            List<String> last = looks.getLast().rows().getFirst();
+            out.printf(
+                    "Merges: %s versions left %s files, and merged ones hold %s rows%n",
+                    last.get(0), last.get(1), last.get(2));
+        }
+        history.answers(Ask.SHARES)
+                .forEach(look -> out.printf("Bytes of the moving table (%s): %s%n", look.client(), look.rows()));
     }
 
     private static void printErrors(History history, PrintStream out) {

@@ -36,6 +36,11 @@ final class TableRules {
                 }
             }
         }
+        List<Call> sums = history.answers(Ask.CHECKSUM);
+        sums.stream()
+                .filter(sum -> !sum.rows().equals(sums.getFirst().rows()))
+                .forEach(sum -> violation.accept(sum.describe() + " returned " + sum.rows() + ", not "
+                        + sums.getFirst().rows()));
         for (Call call : history.answers(Ask.LOOKUP)) {
             var written =
                     List.of(List.of(String.valueOf(call.argument()), String.valueOf(Rows.label(call.argument()))));

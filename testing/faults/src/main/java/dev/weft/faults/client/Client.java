@@ -11,6 +11,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Sends statements one at a time, to each of its gateways in turn, and records every outcome. */
@@ -80,10 +81,14 @@ public final class Client {
 
     /** Sends a statement that is safe to repeat until it succeeds. */
     public Call insist(Statement statement) {
+        return insist(statement, Call::succeeded);
+    }
+
+    public Call insist(Statement statement, Predicate<Call> isFinal) {
         long deadline = recorder.now() + INSISTING_LIMIT.toMillis();
         while (true) {
             Call call = send(statement);
-            if (call.succeeded()) {
+            if (isFinal.test(call)) {
                 return call;
             }
             if (recorder.now() > deadline) {

@@ -1,5 +1,6 @@
 package dev.weft.faults.client;
 
+import dev.weft.faults.record.Event.Shortcut;
 import dev.weft.faults.record.Recorder;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,11 @@ public final class Crew {
                 .filter(gateway -> gateway.name().equals(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** The gateway with a client's defaults. Each answer that needed no query is noted in the record. */
+    public Gateway sharing(Gateway gateway) {
+        return gateway.sharing(sql -> recorder.add(new Shortcut(recorder.now(), gateway.name(), sql)));
     }
 
     /** A client that changes gateway at every statement. */

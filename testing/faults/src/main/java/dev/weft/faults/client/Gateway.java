@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
 import okhttp3.Credentials;
 import okhttp3.Interceptor;
@@ -25,8 +26,9 @@ import okhttp3.Response;
  * A gateway, under the name by which faults refer to it, and the three ways to talk to it: JDBC, HTTP and {@code weft}.
  *
  * @param sharesResults whether queries have a client's defaults. Otherwise each is computed anew, and so reads its files
+ * @param onShortcut is given each statement that was answered without a query
  */
-public record Gateway(String name, URI url, Optional<Login> login, boolean sharesResults) {
+public record Gateway(String name, URI url, Optional<Login> login, boolean sharesResults, Consumer<String> onShortcut) {
     /** The time limit for connecting. Left alone, the driver tries a dead or frozen gateway for two minutes. */
     private static final Duration CONNECTING = Duration.ofSeconds(8);
 
@@ -51,15 +53,16 @@ public record Gateway(String name, URI url, Optional<Login> login, boolean share
             .build();
 
     public Gateway(String name, URI url, Optional<Login> login) {
-        this(name, url, login, false);
+        this(name, url, login, false, _ -> {});
     }
 
     public Gateway as(String user, String password) {
-        return new Gateway(name, url, login.map(own -> new Login(user, password, own.certificate())), sharesResults);
+        return new Gateway(
+                name, url, login.map(own -> new Login(user, password, own.certificate())), sharesResults, onShortcut);
     }
 
-    public Gateway sharing() {
-        return new Gateway(name, url, login, true);
+    Gateway sharing(Consumer<String> onShortcut) {
+        return new Gateway(name, url, login, true, onShortcut);
     }
 
     public List<List<String>> query(String text) {
@@ -68,7 +71,11 @@ public record Gateway(String name, URI url, Optional<Login> login, boolean share
                         .orElse("")
                 + (!sharesResults && ThreadLocalRandom.current().nextBoolean() ? ON_ALL_NODES : "");
         try (Sql sql = sharesResults ? Sql.connectSharing(jdbcUrl, user()) : Sql.connect(jdbcUrl, user())) {
-            return sql.rows(text).stream()
+            List<List<Object>> rows = sql.rows(text);
+            if (sql.tookShortcut()) {
+                onShortcut.accept(text);
+            }
+            return rows.stream()
                     .map(row -> row.stream().map(Gateway::text).toList())
                     .toList();
         }

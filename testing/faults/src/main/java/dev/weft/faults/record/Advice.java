@@ -12,7 +12,7 @@ public enum Advice {
     SEND_AGAIN("can be retried|try again"),
     NOTHING_CHANGED("nothing was (changed|committed)|Too few machines can take a copy|The disk of machine .* is full"),
     /** An answer rather than a failure. */
-    NO_SUCH_THING("(Table|Schema|Model) '[^']*' (does not exist|has no version)"),
+    NO_SUCH_THING("(Table|Schema|Model) '[^']*' (does not exist|has no version)|No dropped table"),
     NONE("");
 
     private final Pattern words;

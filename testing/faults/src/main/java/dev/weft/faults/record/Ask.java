@@ -52,6 +52,16 @@ public enum Ask {
     DELETE,
     /** {@code batch, rows, distinct ids, intact rows} for batch 0 and all batches above the argument. */
     BATCHES,
+    /** The columns of {@link #BATCHES}, for all batches as they were at the time that is the argument. */
+    PAST,
+    /** Brings back a dropped table. It is read only once that has been answered. */
+    UNDROP,
+    /** {@code version, files, rows in merged files, most writes of a row} of a table that only the cluster merges. */
+    MERGES,
+    /** {@code rows, checksum} of a table that never changes. */
+    CHECKSUM,
+    /** {@code machine, bytes} of that table's files. */
+    SHARES,
     /** {@code id, label} of the row of batch 0 whose id is the argument. */
     LOOKUP,
     /** Adds the argument to the end of its key's row, or makes that row. It is sent once only. */
@@ -60,6 +70,8 @@ public enum Ask {
     MARKS,
     /** {@code weft backup}. What a restore of it shows is recorded as having been read while it ran. */
     BACKUP,
+    /** {@code weft restore} of one table into the running cluster. */
+    RESTORE_TABLE,
     /** Gives the user who is the subject the right to read and write a table. It is sent once only. */
     ADMIT,
     /** Takes that right away for good. */
@@ -87,6 +99,10 @@ public enum Ask {
                     SCHEDULES,
                     SIGNATURES,
                     BATCHES,
+                    PAST,
+                    MERGES,
+                    CHECKSUM,
+                    SHARES,
                     LOOKUP,
                     MARKS,
                     PUBLISHED,
@@ -100,10 +116,12 @@ public enum Ask {
                     DELETE,
                     MARK,
                     BACKUP,
+                    RESTORE_TABLE,
                     ADMIT,
                     EXPEL,
                     VISIT,
                     DROP,
+                    UNDROP,
                     GOOD_NIGHT,
                     BAD_NIGHT,
                     TAG,

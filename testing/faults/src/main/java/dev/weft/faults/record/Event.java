@@ -9,7 +9,8 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
     @JsonSubTypes.Type(Event.Setup.class), @JsonSubTypes.Type(Event.Call.class),
-    @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Trouble.class)
+    @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Trouble.class),
+    @JsonSubTypes.Type(Event.Shortcut.class)
 })
 public sealed interface Event {
     /** The first line. Every model of the run is trained to {@code target}. */
@@ -45,6 +46,17 @@ public sealed interface Event {
             return error == null;
         }
 
+        /** Whether it succeeded, or was told that there is no such thing. */
+        @JsonIgnore
+        public boolean isAnswered() {
+            return succeeded() || Advice.in(error) == Advice.NO_SUCH_THING;
+        }
+
+        /** Another meaning of this call, with the same times and outcome. */
+        public Call as(Ask ask, String subject, long argument, List<List<String>> rows) {
+            return new Call(client, gateway, ask, subject, argument, sql, start, end, rows, error);
+        }
+
         @JsonIgnore
         public boolean isNightly() {
             return subject.contains(Nights.INFIX);
@@ -73,6 +85,9 @@ public sealed interface Event {
             return start <= to && from <= end;
         }
     }
+
+    /** A statement was answered without a query of its own: with a shared result, or on the short path. */
+    record Shortcut(long at, String gateway, String sql) implements Event {}
 
     /** Something that no fault excuses: a node that exits by itself, or a cluster that does not recover. */
     record Trouble(long at, String what) implements Event {}

@@ -17,6 +17,7 @@ public final class Node {
 
     private final int index;
     private final int processors;
+    private final boolean keepsHistory;
     private final Disk disk;
     private final Path logs;
     private final WallClock clock;
@@ -24,9 +25,10 @@ public final class Node {
     private final List<String> command = new ArrayList<>();
     private volatile Process process;
 
-    Node(int index, Path dir, List<String> options, int threads, boolean settableClock) {
+    Node(int index, Path dir, List<String> options, Blueprint blueprint, boolean settableClock) {
         this.index = index;
-        processors = threads + 2;
+        processors = blueprint.threads() + 2;
+        keepsHistory = blueprint.keepsHistory();
         logs = dir.resolve("logs").resolve(name());
         disk = new Disk(dir.resolve(name()), logs);
         clock = new WallClock(dir.resolve(name() + ".clock"));
@@ -74,8 +76,10 @@ public final class Node {
         try {
             var builder = new ProcessBuilder(command);
             builder.environment().putAll(environment);
-            // A kept file can still be read, and so would hide that it was collected too soon.
-            builder.environment().putIfAbsent("WEFT_RETENTION", "0s");
+            if (!keepsHistory) {
+                // A kept file can still be read, and so would hide that it was collected too soon.
+                builder.environment().putIfAbsent("WEFT_RETENTION", "0s");
+            }
             // Otherwise each of the JVMs would size its thread pools for the whole machine.
             builder.environment()
                     .merge(

@@ -36,9 +36,13 @@ public final class Rig implements AutoCloseable {
                 .mapToObj(index -> url(index).getAuthority())
                 .collect(Collectors.joining(","));
         for (int index = 0; index < size; index++) {
-            nodes.add(new Node(index, dir, options(index), blueprint.threads(), settableClocks));
+            nodes.add(new Node(index, dir, options(index), blueprint, settableClocks));
         }
-        nodes.forEach(Node::start);
+    }
+
+    /** Starts those of the first so many nodes that do not run yet. */
+    public void start(int count) {
+        nodes.subList(0, count).forEach(Node::start);
     }
 
     private List<String> options(int node) {

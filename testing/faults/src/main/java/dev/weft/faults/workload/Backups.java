@@ -47,17 +47,23 @@ final class Backups {
         this.dir = dir;
     }
 
-    void start(Crew crew) {
+    /** @param restored is put back from each backup into the running cluster, under another name */
+    void start(Crew crew, Optional<Table> restored) {
         Command.run("mkdir", "-p", dir.toString()).orThrow();
         Client backer = crew.client("backer");
-        crew.repeat(PAUSE, () -> backUp(backer));
+        crew.repeat(PAUSE, () -> {
+            Call backup = backUp(backer);
+            if (backup.succeeded()) {
+                restored.ifPresent(table -> crew.redefine(() -> restoreTable(backer, backup, table)));
+            }
+        });
     }
 
     static Statement to(Path folder) {
         return Statement.command(Ask.BACKUP, "all", Call.NO_ARGUMENT, List.of("backup", folder.toString()));
     }
 
-    private void backUp(Client backer) {
+    private Call backUp(Client backer) {
         Path folder = dir.resolve("current");
         Call backup = backer.send(to(folder));
         boolean failed = !backup.succeeded();
@@ -66,6 +72,25 @@ final class Backups {
             Command.run("cp", "-al", folder.toString(), copy.toString()).orThrow();
             copies.add(new Copy(copy, failed ? copies.getLast().start() : backup.start(), backup.end(), failed));
         }
+        return backup;
+    }
+
+    /** A restore that fails is sent again, unless its table has appeared all the same. */
+    private void restoreTable(Client client, Call backup, Table table) {
+        var copy = new Table(table.name() + "_of_" + backup.start());
+        var read = new Statement(Ask.OTHER, copy.name(), copy.batchesAbove(0).text());
+        List<String> words =
+                List.of("restore", dir.resolve("current").toString(), "--table=" + table.name(), "--as=" + copy.name());
+        client.insist(
+                Statement.command(Ask.RESTORE_TABLE, copy.name(), Call.NO_ARGUMENT, words),
+                restore -> restore.succeeded()
+                        || client.insist(read, Call::isAnswered).succeeded());
+        recorder.add(backup.as(
+                Ask.BATCHES,
+                table.name(),
+                0,
+                client.insist(read, Call::isAnswered).rows()));
+        client.insist(copy.drop());
     }
 
     /** Tries the backups that took longest, since a fault most likely hit those, and some that broke off. */

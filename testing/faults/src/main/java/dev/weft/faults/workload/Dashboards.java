@@ -18,8 +18,8 @@ final class Dashboards {
     /** At each gateway, two send a statement at once, so that one waits for the other's result. Then one asks for it again. */
     static void start(Crew crew, Supplier<List<Statement>> panels) {
         for (Gateway gateway : crew.gateways()) {
-            Client viewer = crew.client("dashboard-" + gateway.name(), gateway.sharing());
-            Client twin = crew.client("dashboard-twin-" + gateway.name(), gateway.sharing());
+            Client viewer = crew.client("dashboard-" + gateway.name(), crew.sharing(gateway));
+            Client twin = crew.client("dashboard-twin-" + gateway.name(), crew.sharing(gateway));
             crew.repeat(Crew.THINKING.multipliedBy(2), () -> {
                 List<Statement> all = panels.get();
                 Statement panel = all.get(ThreadLocalRandom.current().nextInt(all.size()));

@@ -94,7 +94,9 @@ final class Guests {
 
     private boolean isRefused(Gateway gateway, int guest) {
         String read = "SELECT sum(signature) FROM " + book.name();
-        visit(gateway.sharing(), guest, Call.NO_ARGUMENT, read);
+        String lookup = "SELECT signature FROM %s WHERE signature = %d".formatted(book.name(), lastSignature.get());
+        visit(crew.sharing(gateway), guest, Call.NO_ARGUMENT, lookup);
+        visit(crew.sharing(gateway), guest, Call.NO_ARGUMENT, read);
         return Refusal.of(visit(gateway, guest, Call.NO_ARGUMENT, read)).isPresent();
     }
 

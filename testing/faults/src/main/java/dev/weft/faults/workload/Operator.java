@@ -38,6 +38,10 @@ public final class Operator {
 
     /** Whether every gateway says that all nodes are up and no copy is missing. */
     public boolean isWell() {
+        return isWellWith(nodes);
+    }
+
+    boolean isWellWith(int nodes) {
         Statement health = aboutNodes(
                 "SELECT count_if(alive AND health <> 'away'), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
         var well = List.of(List.of(String.valueOf(nodes), String.valueOf(nodes), "0"));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,11 +15,19 @@ import java.util.stream.Collectors;
 /** The statements about one table. Every value of a row follows from its id, so a read can tell if it has changed. */
 record Table(String name) {
     Statement create() {
+        return create("");
+    }
+
+    Statement createBucketed() {
+        return create(" WITH (bucketed_by = ARRAY['id'], bucket_count = 4)");
+    }
+
+    private Statement create(String layout) {
         return new Statement(
                 Ask.OTHER,
                 name,
                 "CREATE TABLE IF NOT EXISTS " + name
-                        + " (id bigint, batch bigint, round bigint, label bigint, signal array(real))");
+                        + " (id bigint, batch bigint, round bigint, label bigint, signal array(real))" + layout);
     }
 
     /** Rows that no rule reads, with ids of their own. */
@@ -62,14 +71,47 @@ record Table(String name) {
         return new Statement(Ask.DELETE, name, batch, "DELETE FROM %s WHERE batch = %d".formatted(name, batch));
     }
 
+    /** Updates the rows of one batch into those of a new one, so the rules can judge it as a deletion and a write. */
+    Statement renumber(long batch, long newBatch) {
+        String id = "(id + %d)".formatted(Rows.firstId(newBatch) - Rows.firstId(batch));
+        return new Statement(
+                Ask.APPEND,
+                name,
+                newBatch,
+                "UPDATE %s SET id = %s, batch = %d, label = %s, signal = %s WHERE batch = %d"
+                        .formatted(
+                                name,
+                                id,
+                                newBatch,
+                                Rows.LABEL.replace("id", id),
+                                Rows.SIGNAL.replace("id", id),
+                                batch));
+    }
+
+    Statement merges() {
+        return new Statement(Ask.MERGES, name, """
+                SELECT (SELECT max(version) FROM "%s$versions"), count(*), sum(if(writes > 1, row_count, 0)), max(writes) \
+                FROM "%1$s$files\"""".formatted(name));
+    }
+
     Statement optimize() {
         return new Statement(Ask.OTHER, name, "ALTER TABLE %s EXECUTE optimize".formatted(name));
     }
 
     Statement batchesAbove(long batch) {
-        return new Statement(Ask.BATCHES, name, batch, """
+        return new Statement(Ask.BATCHES, name, batch, countBatches(name, batch));
+    }
+
+    Statement batchesAt(long millis) {
+        String past =
+                "%s FOR TIMESTAMP AS OF from_iso8601_timestamp('%s')".formatted(name, Instant.ofEpochMilli(millis));
+        return new Statement(Ask.PAST, name, millis, countBatches(past, 0));
+    }
+
+    private static String countBatches(String relation, long above) {
+        return """
                 SELECT batch, count(*), count(DISTINCT id), count_if(label = %s AND signal = %s) \
-                FROM %s WHERE batch = 0 OR batch > %d GROUP BY batch""".formatted(Rows.LABEL, Rows.SIGNAL, name, batch));
+                FROM %s WHERE batch = 0 OR batch > %d GROUP BY batch""".formatted(Rows.LABEL, Rows.SIGNAL, relation, above);
     }
 
     /**
@@ -101,6 +143,10 @@ record Table(String name) {
 
     Statement lookup(long id) {
         return new Statement(Ask.LOOKUP, name, id, "SELECT id, label FROM %s WHERE id = %d".formatted(name, id));
+    }
+
+    Statement undrop() {
+        return new Statement(Ask.UNDROP, name, "UNDROP TABLE " + name);
     }
 
     Statement drop() {

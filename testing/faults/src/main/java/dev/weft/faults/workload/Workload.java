@@ -47,6 +47,8 @@ public final class Workload {
     private final NightShift nightShift;
     private final Operator operator;
     private long filesBefore;
+    private boolean keepsHistory;
+    private Optional<Ballast> ballast = Optional.empty();
     private Optional<Backups> backups = Optional.empty();
     private Optional<Guests> guests = Optional.empty();
     private Optional<Releases> releases = Optional.empty();
@@ -73,8 +75,8 @@ public final class Workload {
     }
 
     /** Makes the tables, and trains and reads the models that all others must equal. Nothing may fail meanwhile. */
-    public void runWithoutFaults() {
-        Await.until("the cluster is well", operator::isWell);
+    public void runWithoutFaults(int nodesUp) {
+        Await.until("the cluster is well", () -> operator.isWellWith(nodesUp));
         filesBefore = operator.countFiles();
         Client client = crew.client(Call.REFERENCE);
         Stream.of(source, ledger, archive).forEach(this::create);
@@ -141,9 +143,9 @@ public final class Workload {
     }
 
     /** Adds an operator who makes backups throughout. Some are restored on this machine in the end. */
-    public void addBackups(boolean breaksRestores) {
+    public void addBackups(boolean breaksRestores, boolean restoresTables) {
         backups = Optional.of(new Backups(recorder, folder.resolve("backups"), breaksRestores));
-        backups.get().start(crew);
+        backups.get().start(crew, restoresTables ? Optional.of(ledger) : Optional.empty());
     }
 
     /** Adds {@code weft load}, {@code weft export}, DELETE, UPDATE and {@code optimize}. */
@@ -153,6 +155,32 @@ public final class Workload {
         new Chores(crew, churn, Files.createDirectories(folder.resolve("chores")))
                 .start(rounds, List.of(source, churn, marks));
         hotKeys.startUpdates();
+    }
+
+    /** Adds small appends, updates and deletes in a table that only the cluster merges. */
+    public void addTrickle() {
+        var trickle = new Table(source.name() + "_trickle");
+        crew.client(Call.REFERENCE).demand(trickle.createBucketed());
+        create(trickle);
+        new Trickle(crew, recorder, trickle).start();
+    }
+
+    /** Adds reads of the past of the tables so far, and a table that is dropped and brought back. The nodes must keep history. */
+    public void addHistory() {
+        keepsHistory = true;
+        var phoenix = new Table(source.name() + "_phoenix");
+        Stream.of(phoenix.create(), phoenix.append(0, 0)).forEach(crew.client(Call.REFERENCE)::demand);
+        Historians.readThePast(
+                crew,
+                recorder,
+                tables.stream().filter(table -> !table.equals(archive)).toList());
+        Historians.dropAndUndrop(crew, phoenix);
+    }
+
+    /** Adds a table whose files must move to the nodes that are added from now on. */
+    public void addBallast() {
+        ballast = Optional.of(new Ballast(crew, new Table(source.name() + "_ballast")));
+        ballast.get().start();
     }
 
     /** Adds a model that is published, tagged, restored and cloned, and clients that read its published version. */
@@ -193,6 +221,7 @@ public final class Workload {
             tableReads.forEach(client::insist);
         }
         auditor.ifPresent(own -> models.forEach(own::auditRepair));
+        ballast.ifPresent(Ballast::finish);
         guests.ifPresent(Guests::finish);
         releases.ifPresent(Releases::finish);
         Client cleaner = crew.client("cleaner");
@@ -201,7 +230,8 @@ public final class Workload {
         Stream.of(rounds.reference().bulk().drop(), marks.drop()).forEach(cleaner::insist);
         long deadline = recorder.now() + COLLECTING_LIMIT.toMillis();
         backups.ifPresent(made -> made.restore(tableReads, rounds.current()));
-        while (operator.countFiles() > filesBefore && recorder.now() < deadline) {
+        // Where history is kept, the dropped tables rightly stay.
+        while (!keepsHistory && operator.countFiles() > filesBefore && recorder.now() < deadline) {
             LockSupport.parkNanos(THINKING.toNanos());
         }
     }

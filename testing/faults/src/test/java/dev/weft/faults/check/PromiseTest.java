@@ -521,6 +521,60 @@ final class PromiseTest {
         assertBroken(Promise.COPIES_ALIKE);
     }
 
+    /** Batch 1 is written in second 20 and deleted in second 300. The write of batch 2 got no answer. */
+    @ParameterizedTest
+    @CsvSource({
+        "10, , false",
+        "10, 1 3 3 3, true",
+        "25, 1 3 3 3, false",
+        "25, , true",
+        "25, 1 6 3 6, true",
+        "310, 2 3 3 3, false",
+        "310, 1 3 3 3, true"
+    })
+    void holdsAReadOfThePastToItsMoment(long second, String batch, boolean broken) {
+        answer("changer", 300, Ask.DELETE, "t", 1);
+        String[] rows = Stream.concat(Stream.of("0 2000 2000 2000"), Stream.ofNullable(batch))
+                .toArray(String[]::new);
+        answer("historian", 320, Ask.PAST, "t", second * 1000, rows);
+        assertBroken(broken ? new Promise[] {Promise.HISTORY_HOLDS} : new Promise[0]);
+    }
+
+    @Test
+    void rejectsAPastThatIsGone() {
+        fail(50, Ask.PAST, "t", 25_000, "Table 'main.t' has no version of that time");
+        assertBroken(Promise.HISTORY_HOLDS);
+    }
+
+    @Test
+    void rejectsADroppedTableThatDoesNotComeBack() {
+        fail(50, Ask.UNDROP, "p", NO_ARGUMENT, "No dropped table 'main.p' can be brought back");
+        fail(51, Ask.BATCHES, "p", 0, "line 1:1: Table 'weft.main.p' does not exist");
+        assertBroken(Promise.HISTORY_HOLDS);
+    }
+
+    @Test
+    void rejectsAMergeThatMakesAVersion() {
+        answer("inspector", 50, Ask.MERGES, "t", NO_ARGUMENT, "4 1 2006 2");
+        assertBroken();
+        answer("inspector", 51, Ask.MERGES, "t", NO_ARGUMENT, "5 1 2006 2");
+        assertBroken(Promise.MERGES_UNNOTICED);
+    }
+
+    @Test
+    void rejectsAConflictWithAMerge() {
+        answer("inspector", 50, Ask.MERGES, "t", NO_ARGUMENT, "3 1 2003 2");
+        fail(51, Ask.DELETE, "t", 1, "Another statement changed the same files; nothing was changed, try again");
+        assertBroken(Promise.MERGES_UNNOTICED);
+    }
+
+    @Test
+    void rejectsATableThatChangesAsItMoves() {
+        answer(REFERENCE, 1, Ask.CHECKSUM, "b", NO_ARGUMENT, "9 AB");
+        answer("analyst", 50, Ask.CHECKSUM, "b", NO_ARGUMENT, "9 AC");
+        assertBroken(Promise.SOURCE_UNCHANGED);
+    }
+
     private void nightly(long second, Ask ask, String... rows) {
         answer("night-shift", second, ask, NIGHTLY, NO_ARGUMENT, rows);
     }
