@@ -1,6 +1,6 @@
 # What checks the other promises
 
-The outside checker judges 67 of [the 120 promises](promises.md) from what its clients saw. These are the other 53, each with what covers it instead. Rules and faults are those of `weft faults`;
+The outside checker judges 67 of [the first 120 promises](promises.md) from what its clients saw. These are the other 53, each with what covers it instead. Rules and faults are those of `weft faults`;
 the rest is in the suite, whose one short run of `weft faults` has none of the options or faults that are named here. A promise that an [open bug](../docs/known-issues.md) breaks is covered only apart from that bug.
 
 | | Covered by | Not covered |
@@ -58,3 +58,26 @@ the rest is in the suite, whose one short run of `weft faults` has none of the o
 | P118 | `HostileClientsTest.aKilledQueryStopsUsingProcessors` | It allows 30 s, and not 2. It kills the statement, and does not cancel it |
 | P119 | The fault `hostile-clients`; `ExtremeArgumentsTest`, `FullHeapTest`, `HungryQueriesTest` | |
 | P120 | `ClientsTest`: the command line, JDBC and npm | Not Python's client |
+
+## The later promises on tables, storage and sharing
+
+The outside checker was written before these.
+
+| | Covered by | Not covered |
+|---|---|---|
+| P121 | The rules `MERGES_UNNOTICED`, `WRITES_KEPT` and `DELETES_KEPT`, with `--trickle`; `SAME_BITS` | The table has buckets but no partitions, and its files are tiny |
+| P122 | The report of `--trickle` counts the files; `MergePolicyTest` | The record has the number of writes, but no rule judges it |
+| P123 | The rule `HISTORY_HOLDS`, with `--history`; `HistoryKeeperTest` | Under faults nothing expires, and room is never short |
+| P124 | The rules `HISTORY_HOLDS` and `WRITES_KEPT`, with `--history` | The rules see its rows, and not its versions or grants |
+| P125 | The rules `LOOKUPS_FRESH`, `WRITES_KEPT` and `NEVER_BACKWARDS`; `GRANTS_HOLD`, with `--guarded` | Each statement has a connection of its own, so `FamiliarRequests` answers none. No view is read |
+| P127 | `--added-nodes`, with the rules `SOURCE_UNCHANGED`, `NOTHING_LOST` and `RECOVERS`; `GroupBalancerTest` | The run demands only that each node gets some. Moves are brief, and no fault is aimed at one |
+| P128 | `--backups --break-restores`; `BackupTest` | Under faults the target is a folder, and never S3 |
+| P129 | The rule `WRITES_KEPT`, with `--backups --restore-tables` | No model is restored alone under faults |
+| P131 | The faults `sick-reads`, `sick-syncs`, `sick-pauses` and `sick-link` | No rule judges whether or when a node is found sick |
+| P132 | The fault `announced-restart` | The rules see the bits, and not whether an iteration was computed twice |
+| P136 | `LoadTest` |  |
+| P137 | `MountedDiskTest`, `MountGuardTest` |  |
+| P138 | The fault `old-disk`; `WitnessSimulationTest`, `ResumedGatewayTest` | Neither checker has an only gateway, or resumes one |
+| P140 | `OwnTablesTest`, `OtherPeoplesFilesTest` | Neither checker attaches a catalog |
+
+No rule of either checker judges P126, P130, P133, P134, P135, P139, and the suite's tests of them were not reviewed for this page.

@@ -192,3 +192,30 @@ Someone who had not written the code took these from the documents at 1a0d90f7. 
 | M16 | Replacing a model keeps its grants and schedule, and is refused while a version has a tag other than published. | docs/versions.md |  |
 | M17 | Scoring converts a column of another type as training would, or refuses it; an unseen value scores as a usual one, and a wild number as its bound. | docs/training-data.md; docs/scoring.md |  |
 | M18 | A job leaves a node that is announced to be away at a commit, and loses no iteration; a node that returns joins between two iterations. | docs/guarantees.md; docs/models.md | waits a minute at most |
+
+## Tables, storage and sharing since format 2
+
+Someone who wrote none of the code added these from the documents of format 3.
+
+| | Promise | Source | Numbers |
+|---|---|---|---|
+| P121 | A background merge changes no row and no training batch, makes no version, and fails no statement, also amid updates and deletes. | docs/guarantees.md; docs/tables.md | files under 32 MB |
+| P122 | Small appends make one file for each partition, and are merged and dealt into buckets without anyone's help. | docs/tables.md | 20,000 rows and 8 MB; no row is written over 5 times |
+| P123 | A replaced version stays for the retention, and FOR TIMESTAMP AS OF shows the table as it was then. This extends P37. | docs/tables.md; docs/guarantees.md | a day; less when room is short |
+| P124 | UNDROP TABLE brings back the table last dropped under a name, with its versions and grants. | docs/tables.md | a day |
+| P125 | A shared answer, or one on the short path, is never stale, and goes only to those who may compute it. | docs/guarantees.md; docs/analysts.md |  |
+| P126 | Nothing is shared in a transaction, or by a query that depends on the time, on chance or on its user. | docs/analysts.md |  |
+| P127 | Old files move to nodes that are added, until all hold nearly the same bytes, and no row changes on the way. | docs/storage.md | after 30 s; no disk beyond four fifths |
+| P128 | Backups and restores outlast a lost worker or client, and after a lost gateway the same command does what is left. | docs/operating.md | the last 7 are kept |
+| P129 | One table or model can be restored into a running cluster, under a free name, as it was at the backup. | docs/operating.md |  |
+| P130 | Restoring lost files undoes no later write, and system.lost_files names each file that has no copy left. | docs/operating.md |  |
+| P131 | A verdict on a node's health only places work: it costs no new file a copy, and a sick node's copy is read if no other can be. | docs/guarantees.md; docs/operating.md | after 8 s; at most a third of the nodes |
+| P132 | A node that is announced to be away can be stopped without the loss of an iteration, and its absence ends when it serves again. | docs/guarantees.md; docs/operating.md | a day at most; a leader waits 60 s |
+| P133 | After SETTLE WRITES, a write that its client has given up can never commit. The look of P21 comes after that. | docs/tables.md |  |
+| P134 | A WITH query or a view that a statement uses twice has one result. | docs/guarantees.md; docs/tables.md |  |
+| P135 | SET DATA TYPE only widens a column, and changes no value. | docs/tables.md |  |
+| P136 | A load keeps each value's meaning, or refuses it. | docs/guarantees.md |  |
+| P137 | A node whose disk is not mounted does not start. | docs/storage.md |  |
+| P138 | Gateways on old disks, or resumed from a snapshot of their memory, undo nothing while the named assumptions hold. | docs/guarantees.md | 3 workers; 5 for an only gateway |
+| P139 | A table's unneeded files, and a drained node's copies, are kept for the retention but count as free. This qualifies P90. | docs/storage.md | a day |
+| P140 | A confirmed commit to an attached table that Weft created survives detaching, a restore and a recovery, and Weft deletes no other program's file. | docs/guarantees.md |  |
