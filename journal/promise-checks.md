@@ -341,3 +341,30 @@ All 161 but H4 ran once, five at a time on twelve shared cores, at a load of abo
 | F3 | A new default withholds its model | A copy that names the version holds |
 
 To let B14 and F3 run as they are, a drain would have to give up a copy unasked, and `predict` use a withheld version. So both stay stopped, and the changelog has their steps.
+
+## With balancing, partial restores and a day of history
+
+Someone who had written none of the system checked [the later promises](promises.md) on four cores of their own and six shared ones of a Zen 5 EPYC, at a load of 30 to 120. The system was that of 1a0d90f7. Each seed was new and ran once.
+`weft faults` had no client for most of those promises, so it gained `--trickle`, `--history`, `--added-nodes` and `--restore-tables`, and two rules. **No promise broke, but only 49 faults fitted.**
+
+| Run | Seed | Faults | Statements | Outcome |
+|---|--:|---|--:|---|
+| The outside checker, 420 s | 810811 | 18, of 13 kinds | 6,204 | All 28 held |
+| The outside checker, 360 s | 810812 | 12, of 11 kinds | 6,532 | All 28 held |
+| `weft faults --nodes 6 --chores --backups --break-restores --releases --guarded --joins` | 810801 | 6: kill-worker 2, full-disk, cut-leader, pause, pause-leader | 6,242 | All 22 kept |
+| `weft faults --nodes 6 --added-nodes 2 --trickle --history --backups --restore-tables`, with named kinds | 810802 | 10: sick-link 3, cut-leader 2, sick-syncs, sick-pauses, announced-restart, kill-worker, power-loss | 7,692 | All 24 kept |
+| `weft faults --nodes 5 --guarded --trickle --chores --releases --backups --break-restores --restore-tables`, with named kinds | 810803 | 3: announced-restart 2, kill-leader | 6,763 | All 24 kept |
+
+**The work really happened.** In seed 810802, 344 versions of the merged table left 53 files, and 154 reads of the past were judged. The moving table went from 65 MB on each of four nodes to between 38 and 49 MB on each of six,
+partly while a node was found sick. There 1,453 answers came without a query, and 1,131 in seed 810803.
+
+**The new rules can fail.** One run on four nodes, with the planted bugs `late-past` and `merge-conflict` together, broke `HISTORY_HOLDS` 95 times and `MERGES_UNNOTICED` once. So a run can miss the second.
+
+**The limit of 360 s was not near.** The outside checker waited at most 86 s and 51 s for all nodes to be ready. That fits the load as the cause of the 370 s above, and does not prove it.
+
+These were seen, and are left:
+
+- In seed 810802 a gateway that did not lead could be stopped only 94 s after it was announced to be away, though its job had left it after 3 s. This was not traced.
+- A commit came 17.4 s after a worker's kill, where the target is 15. This was not traced either.
+- In seed 810801, 543 statements, nearly all of visitors, gave up after their driver had retried for two minutes, and the first fault came after six. The visitors share one address and send wrong passwords faster than a starved gateway hashes them, so we take it for [the open bug](bugs/guesser-at-a-users-address-turns-her-away.md).
+- No run drew a wiped disk, a drain, flipped files or `sick-reads`.
