@@ -56,11 +56,7 @@ public final class DriftFunction extends ScoringFunction<DriftFunction.Handle> {
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
         ScoringInput input = unlabelled(subject, inputs);
-        return TableFunctionAnalysis.builder()
-                .returnedType(Descriptor.descriptor(NAMES, TYPES))
-                .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(Json.write(subject), input, Step.WHOLE))
-                .build();
+        return analysis(Descriptor.descriptor(NAMES, TYPES), new Handle(Json.write(subject), input, Step.WHOLE));
     }
 
     @Override

@@ -72,20 +72,15 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
                     subject.model().name());
         }
         Type labelType = engine.type(target.type());
-        return TableFunctionAnalysis.builder()
-                .returnedType(
-                        byThreshold
-                                ? ThresholdRows.DESCRIPTOR
-                                : new MetricsRow(subject, target, labelType).descriptor())
-                .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(
+        return analysis(
+                byThreshold ? ThresholdRows.DESCRIPTOR : new MetricsRow(subject, target, labelType).descriptor(),
+                new Handle(
                         Json.write(subject),
                         input,
                         labelType,
                         byThreshold,
                         scorers.of(subject).workForARow(),
-                        Step.WHOLE))
-                .build();
+                        Step.WHOLE));
     }
 
     @Override

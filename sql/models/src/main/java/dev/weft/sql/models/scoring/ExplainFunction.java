@@ -64,11 +64,9 @@ public final class ExplainFunction extends ScoringFunction<ExplainFunction.Handl
         ScoringInput input = unlabelled(subject, inputs);
         Type predictionType = PredictFunction.typeOfPrediction(scorer, engine);
         long work = scorer.workForARow() * Explainer.scoringsForARow(scorer.encoding());
-        return TableFunctionAnalysis.builder()
-                .returnedType(Descriptor.descriptor(NAMES, typesWith(predictionType)))
-                .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(Json.write(subject), input, predictionType, work))
-                .build();
+        return analysis(
+                Descriptor.descriptor(NAMES, typesWith(predictionType)),
+                new Handle(Json.write(subject), input, predictionType, work));
     }
 
     @Override

@@ -54,11 +54,7 @@ public final class ImportanceFunction extends ScoringFunction<ImportanceFunction
     @Override
     TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> inputs) {
         ScoringInput input = labelled(subject, inputs);
-        return TableFunctionAnalysis.builder()
-                .returnedType(Descriptor.descriptor(NAMES, TYPES))
-                .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(Json.write(subject), input, Step.WHOLE))
-                .build();
+        return analysis(Descriptor.descriptor(NAMES, TYPES), new Handle(Json.write(subject), input, Step.WHOLE));
     }
 
     @Override

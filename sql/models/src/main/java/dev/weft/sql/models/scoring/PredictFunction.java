@@ -50,13 +50,11 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
         Scorer scorer = scorers.of(subject);
         ScoringInput input = unlabelled(subject, inputs);
         Type predictionType = typeOfPrediction(scorer, engine);
-        return TableFunctionAnalysis.builder()
-                .returnedType(Descriptor.descriptor(
+        return analysis(
+                Descriptor.descriptor(
                         List.of("prediction", "probabilities", "model_version"),
-                        List.of(predictionType, NUMBERS, BIGINT)))
-                .requiredColumns(INPUT, input.read().positions())
-                .handle(new Handle(Json.write(subject), input, predictionType, scorer.workForARow()))
-                .build();
+                        List.of(predictionType, NUMBERS, BIGINT)),
+                new Handle(Json.write(subject), input, predictionType, scorer.workForARow()));
     }
 
     @Override

@@ -38,6 +38,7 @@ import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
+import io.trino.spi.function.table.Descriptor;
 import io.trino.spi.function.table.TableArgument;
 import io.trino.spi.function.table.TableArgumentSpecification;
 import io.trino.spi.function.table.TableFunctionAnalysis;
@@ -117,6 +118,15 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
 
     /** @param input finds the model's columns of the given names in the function's input */
     abstract TableFunctionAnalysis analyze(Subject subject, Function<List<String>, ScoringInput> input);
+
+    /** The analysis of a call that returns the given columns, and reads only those of its input that the handle needs. */
+    final TableFunctionAnalysis analysis(Descriptor result, H handle) {
+        return TableFunctionAnalysis.builder()
+                .returnedType(result)
+                .requiredColumns(INPUT, handle.input().read().positions())
+                .handle(handle)
+                .build();
+    }
 
     /** The input of a function that needs only the features. */
     final ScoringInput unlabelled(Subject subject, Function<List<String>, ScoringInput> inputs) {
