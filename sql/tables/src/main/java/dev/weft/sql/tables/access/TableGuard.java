@@ -15,6 +15,7 @@ import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditTable;
+import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Models;
 import io.trino.spi.connector.ColumnSchema;
@@ -386,11 +387,8 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
      */
     private static Securable objectOf(Permissions permissions, SchemaTableName name) {
         Securable table = new Securable.Table(name);
-        int mark = name.getTableName().lastIndexOf('$');
-        Securable listed = mark < 1
-                ? table
-                : new Securable.Table(new SchemaTableName(
-                        name.getSchemaName(), name.getTableName().substring(0, mark)));
+        Securable listed = new Securable.Table(
+                ListingName.parse(name).map(ListingName::table).orElse(name));
         return Stream.of(table, listed, new Securable.Model(name.getSchemaName()))
                 .filter(object -> object.existsIn(permissions.snapshot()))
                 .findFirst()

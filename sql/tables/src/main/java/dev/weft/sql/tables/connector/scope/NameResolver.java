@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.table.TableProvider;
+import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Relation.Table;
@@ -173,18 +174,9 @@ public final class NameResolver {
     }
 
     private Optional<ResolvedTable> findListing(SchemaTableName name, OptionalLong version) {
-        int mark = name.getTableName().lastIndexOf('$');
-        if (mark < 1) {
-            return Optional.empty();
-        }
-        return findStored(
-                        new SchemaTableName(
-                                name.getSchemaName(), name.getTableName().substring(0, mark)),
-                        version)
-                .flatMap(stored -> listings.find(
-                        scope,
-                        (ResolvedTable.Stored) stored,
-                        name.getTableName().substring(mark + 1)))
+        return ListingName.parse(name)
+                .flatMap(parts -> findStored(parts.table(), version)
+                        .flatMap(stored -> listings.find(scope, (ResolvedTable.Stored) stored, parts.listing())))
                 .map(table -> new ResolvedTable.Provided("listings", table));
     }
 
