@@ -1,6 +1,7 @@
 package dev.weft.sql.tables.history;
 
 import dev.weft.cluster.base.Heap;
+import dev.weft.store.DiskReserve;
 import dev.weft.store.StoreStatus;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -16,11 +17,8 @@ final class HistoryRoom {
 
     private static final Logger LOG = Logger.get(HistoryRoom.class);
 
-    /** Retention begins to shorten when a disk has twice this share free, and is zero at this share. */
-    private static final double FREE_SHARE_MIN = 0.1;
-
-    /** Space takes seconds to come back, in which a write can fill this much. */
-    private static final long FREE_BYTES_MIN = 1L << 30;
+    /** Retention begins to shorten when twice this is free, and is zero when only this is. */
+    private static final DiskReserve RESERVE = new DiskReserve(0.1);
 
     /** What is given up is gone for good, so a shortage counts only once so many readings in a row have shown it. */
     private static final int READINGS = 5;
@@ -32,18 +30,11 @@ final class HistoryRoom {
         this.retention = retention;
     }
 
-    /** Takes a reading, and returns the part of the retention that the median disk allows. A few full ones stop no write. */
+    /** Takes a reading, and returns the part of the retention that the median disk allows. */
     Duration affordable(List<StoreStatus.Node> nodes) {
         boolean wasShort = Collections.max(parts) < 1;
         parts.removeFirst();
-        parts.addLast(nodes.stream()
-                .mapToDouble(node ->
-                        node.freeBytes() / Math.max(FREE_BYTES_MIN, FREE_SHARE_MIN * (node.freeBytes() + node.bytes()))
-                                - 1)
-                .sorted()
-                .skip(Math.max(0, nodes.size() - 1) / 2)
-                .findFirst()
-                .orElse(1));
+        parts.addLast(RESERVE.timesFree(nodes).orElse(2) - 1);
         double part = Math.clamp(Collections.max(parts), 0, 1);
         if (part < 1 && !wasShort) {
             LOG.warn(

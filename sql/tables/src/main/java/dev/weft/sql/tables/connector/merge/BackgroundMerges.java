@@ -10,8 +10,8 @@ import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
+import dev.weft.store.DiskReserve;
 import dev.weft.store.Store;
-import dev.weft.store.StoreStatus;
 import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
@@ -35,8 +35,8 @@ public final class BackgroundMerges implements AutoCloseable {
     /** A look that finds nothing to do is followed by a pause that is this many times as long. */
     private static final int IDLE_FACTOR = 50;
 
-    /** Earlier versions keep the files that were merged, so merging takes room, and must not take the last from a user's write. */
-    private static final long FREE_BYTES_MIN = 1L << 30;
+    /** Earlier versions keep the files that were merged, so merging takes room, and leaves a byte free for every twenty that are stored. */
+    private static final DiskReserve RESERVE = new DiskReserve(1.0 / 21);
 
     private final ClusterNode node;
     private final Supplier<Boolean> roomy;
@@ -51,18 +51,11 @@ public final class BackgroundMerges implements AutoCloseable {
     public BackgroundMerges(ClusterNode node, Store store, TableMerger merger, RunningChanges changes) {
         this.node = node;
         this.roomy = Suppliers.memoizeWithExpiration(
-                () -> mostHaveRoom(store.status().nodes()), Duration.ofSeconds(3));
+                () -> RESERVE.timesFree(store.status().nodes()).orElse(0) >= 1, Duration.ofSeconds(3));
         this.merger = merger;
         this.expiry = new MergeRecordExpiry(node, changes);
         this.loop = BackgroundLoop.start(
                 "merge-check", () -> Tables.pauseBetweenVisits(node.catalog().latest()), this::check);
-    }
-
-    private static boolean mostHaveRoom(List<StoreStatus.Node> nodes) {
-        long full = nodes.stream()
-                .filter(disk -> disk.freeBytes() < Math.max(FREE_BYTES_MIN, disk.bytes() / 20))
-                .count();
-        return 2 * full < nodes.size();
     }
 
     private void check() {
