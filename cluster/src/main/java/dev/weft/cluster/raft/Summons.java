@@ -6,10 +6,12 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Jury.Juror;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -57,7 +59,17 @@ final class Summons {
     }
 
     void noticed(String worker, Address address) {
+        if (!whereabouts.containsKey(worker)) {
+            forgetFormerMembers();
+        }
         whereabouts.put(worker, address);
+    }
+
+    /** One that still sits on the jury is remembered, since it may be needed to commit its own dismissal. */
+    private void forgetFormerMembers() {
+        Snapshot snapshot = latest.get();
+        List<String> jurors = Jury.in(snapshot).all().stream().map(Juror::id).toList();
+        whereabouts.keySet().removeIf(id -> snapshot.get(Member.key(id)).isEmpty() && !jurors.contains(id));
     }
 
     /** A round takes its full time, since one that a caller's deadline cut short would blame jurors who are well. */
