@@ -159,12 +159,9 @@ public final class Jobs {
     /**
      * Writes the one record that makes a version count. The caller must have heard from a majority of this snapshot's
      * members since the version's files were synced.
+     *
+     * @param counts of the job's source, if it has been scanned. Any scan finds the same, so the first are kept
      */
-    public static Transaction commit(Snapshot snapshot, RunId run, long parent, Version version, Lease lease) {
-        return commit(snapshot, run, parent, version, lease, Optional.empty());
-    }
-
-    /** @param counts of the job's source, if it has been scanned. Any scan finds the same, so the first are kept */
     public static Transaction commit(
             Snapshot snapshot, RunId run, long parent, Version version, Lease lease, Optional<RowCounts> counts) {
         Job job = current(snapshot, run);

@@ -71,7 +71,7 @@ final class JobFinisherTest {
             node.catalog().update(snapshot -> Jobs.openNextAttempt(snapshot, job()));
             run = new RunId(job().id(), job().attempt());
             var version = new Version(1, Instant.EPOCH, "bits", 2, 0, Optional.empty(), run.job(), manifest);
-            node.catalog().update(snapshot -> Jobs.commit(snapshot, run, -1, version, open.lease()));
+            node.catalog().update(snapshot -> Jobs.commit(snapshot, run, -1, version, open.lease(), Optional.empty()));
         }
     }
 

@@ -56,11 +56,12 @@ final class JobsTest {
     @Test
     void aNewAttemptFencesACommitThatIsOnItsWay() {
         RunId old = startJob();
-        Transaction late = Jobs.commit(now(), old, -1, version(0), LEASE);
+        Transaction late = Jobs.commit(now(), old, -1, version(0), LEASE, Optional.empty());
         openAttempt(old.job());
 
         assertRefused(late);
-        assertThatThrownBy(() -> Jobs.commit(now(), old, -1, version(0), LEASE)).isInstanceOf(FencedException.class);
+        assertThatThrownBy(() -> Jobs.commit(now(), old, -1, version(0), LEASE, Optional.empty()))
+                .isInstanceOf(FencedException.class);
         assertThatThrownBy(() -> Jobs.end(now(), old, Optional.of("stale"), Instant.EPOCH))
                 .isInstanceOf(FencedException.class);
     }
@@ -88,24 +89,26 @@ final class JobsTest {
     void aVersionHasOneChild() {
         RunId run = startJob();
         commit(run, -1, 0);
-        Transaction rival = Jobs.commit(now(), run, 0, version(7), LEASE);
+        Transaction rival = Jobs.commit(now(), run, 0, version(7), LEASE, Optional.empty());
         commit(run, 0, 5);
 
         assertRefused(rival);
-        assertThatThrownBy(() -> Jobs.commit(now(), run, 0, version(7), LEASE)).isInstanceOf(FencedException.class);
+        assertThatThrownBy(() -> Jobs.commit(now(), run, 0, version(7), LEASE, Optional.empty()))
+                .isInstanceOf(FencedException.class);
     }
 
     @Test
     void aCommitNeedsItsLeaseItsMajorityAndTwoCopies() {
         RunId run = startJob();
         Version single = new Version(0, Instant.EPOCH, "bits", 1, 4, Optional.empty(), 1, file(1));
-        assertThatThrownBy(() -> Jobs.commit(now(), run, -1, single, LEASE)).hasMessageContaining("one copy");
+        assertThatThrownBy(() -> Jobs.commit(now(), run, -1, single, LEASE, Optional.empty()))
+                .hasMessageContaining("one copy");
 
-        Transaction probedFewer = Jobs.commit(now(), run, -1, version(0), LEASE);
+        Transaction probedFewer = Jobs.commit(now(), run, -1, version(0), LEASE, Optional.empty());
         apply(Transaction.on(now()).put(Member.key("newcomer"), "joined").build());
         assertRefused(probedFewer);
 
-        Transaction outlivedItsFiles = Jobs.commit(now(), run, -1, version(0), LEASE);
+        Transaction outlivedItsFiles = Jobs.commit(now(), run, -1, version(0), LEASE, Optional.empty());
         apply(Transaction.on(now()).delete(LEASE.key()).build());
         assertRefused(outlivedItsFiles);
     }
@@ -211,7 +214,7 @@ final class JobsTest {
     void aCommitThatDidNotKnowOfACopyIsRefused() {
         RunId run = startJob();
         commit(run, -1, 0);
-        Transaction unaware = Jobs.commit(now(), run, 0, version(10), LEASE);
+        Transaction unaware = Jobs.commit(now(), run, 0, version(10), LEASE, Optional.empty());
         beginCopy();
         assertRefused(unaware);
     }
@@ -221,7 +224,7 @@ final class JobsTest {
         RunId run = startJob();
         commit(run, -1, 0);
         commit(run, 0, 10);
-        Transaction unaware = Jobs.commit(now(), run, 10, version(20), LEASE);
+        Transaction unaware = Jobs.commit(now(), run, 10, version(20), LEASE, Optional.empty());
         apply(ModelChanges.retag(now(), MODEL, edit -> edit.tag("first", 0)));
         assertRefused(unaware);
 
@@ -327,7 +330,7 @@ final class JobsTest {
         nightWithNullLabels(10, 0);
         RunId bad = startJobToPublish();
         var result = new Version(20, Instant.EPOCH, "bits", 2, 4, Optional.empty(), bad.job(), file(120));
-        apply(Jobs.commit(now(), bad, 10, result, LEASE));
+        apply(Jobs.commit(now(), bad, 10, result, LEASE, Optional.empty()));
         apply(Jobs.end(now(), bad, Optional.of("It failed"), Instant.EPOCH));
         var ofFormat1 = new Tags(Tags.of(now(), MODEL).versions(), Optional.empty(), Set.of());
         apply(Transaction.on(now())
@@ -435,7 +438,7 @@ final class JobsTest {
     }
 
     private void commit(RunId run, long parent, long number) {
-        apply(Jobs.commit(now(), run, parent, version(number), LEASE));
+        apply(Jobs.commit(now(), run, parent, version(number), LEASE, Optional.empty()));
     }
 
     private void apply(Transaction transaction) {

@@ -84,8 +84,8 @@ final class SearchesTest {
     void aSearchThatFailsTakesItsRunningTrialsWithIt() {
         begin(new TrainRequest.Iterations(80), 3, 0);
         var run = new RunId(settle().getFirst().id(), 0);
-        apply(Jobs.commit(now(), run, -1, version(1, 1), LEASE));
-        Transaction late = Jobs.commit(now(), run, 1, version(2, 1), LEASE);
+        apply(Jobs.commit(now(), run, -1, version(1, 1), LEASE, Optional.empty()));
+        Transaction late = Jobs.commit(now(), run, 1, version(2, 1), LEASE, Optional.empty());
         apply(Jobs.end(now(), new RunId(search().id(), 0), Optional.of("failed"), time));
 
         assertThat(catalog.commit(late).committed()).isFalse();
@@ -155,7 +155,8 @@ final class SearchesTest {
                 run,
                 job.terms().startVersion(),
                 version(version, 100 - job.trial().orElseThrow().number() - version / 100f),
-                LEASE));
+                LEASE,
+                Optional.empty()));
         apply(Jobs.end(now(), run, Optional.empty(), time));
     }
 
