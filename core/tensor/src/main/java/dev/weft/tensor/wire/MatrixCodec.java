@@ -16,7 +16,7 @@ import java.lang.ref.Reference;
  * highest effort or with a gate, as {@link IntegerRows}, and partial sums as {@link SumRows}. No form depends on the width of the machine's vectors.
  */
 public final class MatrixCodec {
-    /** How much processor time to spend on saving bytes. The order is part of the format. */
+    /** How much processor time to spend on saving bytes. */
     public enum Effort {
         /** Copies the values, unless there is a gate. */
         PLAIN,
@@ -26,16 +26,23 @@ public final class MatrixCodec {
         TIGHT
     }
 
+    /** The order is part of the format. */
+    private enum Form {
+        PLAIN,
+        SPARSE,
+        TIGHT,
+        INTEGERS,
+        SUMS,
+        BYTES
+    }
+
     private static final int VERSION = 1;
     private static final int FORM_SHIFT = 16;
     private static final int HEADER_BYTES = 16;
     /** Encoders write whole vectors, and so a little past the end of the message. */
     private static final int SLACK_BYTES = 256;
 
-    private static final Effort[] FORMS = Effort.values();
-    private static final int INTEGERS = FORMS.length;
-    private static final int SUMS = INTEGERS + 1;
-    private static final int BYTES = SUMS + 1;
+    private static final Form[] FORMS = Form.values();
 
     private MatrixCodec() {}
 
@@ -54,23 +61,21 @@ public final class MatrixCodec {
         long body = start + HEADER_BYTES;
         long bytesEnd = gate == null && effort != Effort.TIGHT ? ByteRows.encode(in, body) : IntegerBlocks.NOT_INTEGERS;
         if (bytesEnd != IntegerBlocks.NOT_INTEGERS) {
-            return writeHeader(BYTES, in, bytesEnd - start, out);
+            return writeHeader(Form.BYTES, in, bytesEnd - start, out);
         }
         long integersEnd = new IntegerRows(in, in.cols(), gate).encode(body);
         if (integersEnd != IntegerBlocks.NOT_INTEGERS) {
             Reference.reachabilityFence(gate);
-            return writeHeader(INTEGERS, in, integersEnd - start, out);
+            return writeHeader(Form.INTEGERS, in, integersEnd - start, out);
         }
-        Effort form = effort == Effort.PLAIN && gate != null ? Effort.SPARSE : effort;
-        long end = switch (form) {
+        return switch (effort == Effort.PLAIN && gate != null ? Effort.SPARSE : effort) {
             case PLAIN -> {
                 in.copyTo(plain(out, in));
-                yield body + (long) in.rows() * in.cols() * Float.BYTES;
+                yield writeHeader(Form.PLAIN, in, plainLength(in), out);
             }
-            case SPARSE -> Bitmaps.encode(in, gate, body);
-            case TIGHT -> TightRows.encode(in, gate, body);
+            case SPARSE -> writeHeader(Form.SPARSE, in, Bitmaps.encode(in, gate, body) - start, out);
+            case TIGHT -> writeHeader(Form.TIGHT, in, TightRows.encode(in, gate, body) - start, out);
         };
-        return writeHeader(form.ordinal(), in, end - start, out);
     }
 
     /**
@@ -82,7 +87,7 @@ public final class MatrixCodec {
         long start = Raw.address(out, Math.toIntExact(maxBytes(sums.rows(), sums.cols())));
         long end = new SumRows(sums, gate, false).encode(start + HEADER_BYTES);
         Reference.reachabilityFence(gate);
-        return writeHeader(SUMS, sums, end - start, out);
+        return writeHeader(Form.SUMS, sums, end - start, out);
     }
 
     /**
@@ -91,7 +96,7 @@ public final class MatrixCodec {
      * @param gate the same as the sender's
      */
     public static void decodeSums(MemorySegment in, Matrix gate, Matrix sums, boolean add) {
-        require(readForm(in, sums) == SUMS, "it holds no sums");
+        require(readForm(in, sums) == Form.SUMS, "it holds no sums");
         long length = Integer.toUnsignedLong(in.get(INT, 12));
         long start = Raw.address(in, length);
         new SumRows(sums, gate, add).decode(start + HEADER_BYTES, start + length);
@@ -100,8 +105,8 @@ public final class MatrixCodec {
         Reference.reachabilityFence(sums);
     }
 
-    private static long writeHeader(int form, Matrix in, long length, MemorySegment out) {
-        out.set(INT, 0, VERSION | form << FORM_SHIFT);
+    private static long writeHeader(Form form, Matrix in, long length, MemorySegment out) {
+        out.set(INT, 0, VERSION | form.ordinal() << FORM_SHIFT);
         out.set(INT, 4, in.rows());
         out.set(INT, 8, in.cols());
         out.set(INT, 12, (int) length);
@@ -109,12 +114,14 @@ public final class MatrixCodec {
         return length;
     }
 
-    private static int readForm(MemorySegment in, Matrix out) {
+    private static Form readForm(MemorySegment in, Matrix out) {
         requireRoom(HEADER_BYTES, in.byteSize());
         require((short) in.get(INT, 0) == VERSION, "its version is unknown");
         require(in.get(INT, 4) == out.rows() && in.get(INT, 8) == out.cols(), "it has another shape");
         requireRoom(Integer.toUnsignedLong(in.get(INT, 12)), in.byteSize());
-        return in.get(INT, 0) >>> FORM_SHIFT;
+        int form = in.get(INT, 0) >>> FORM_SHIFT;
+        require(form < FORMS.length, "its form is unknown");
+        return FORMS[form];
     }
 
     /**
@@ -123,26 +130,28 @@ public final class MatrixCodec {
      * @throws IllegalArgumentException if it is malformed, or not of the shape of {@code out}
      */
     public static void decode(MemorySegment in, Matrix out) {
-        int form = readForm(in, out);
-        require(form <= INTEGERS || form == BYTES, "its form is unknown");
+        Form form = readForm(in, out);
         long length = Integer.toUnsignedLong(in.get(INT, 12));
         long start = Raw.address(in, length);
-        if (form == INTEGERS) {
-            new IntegerRows(out, out.cols(), null).decode(start + HEADER_BYTES, start + length);
-        } else if (form == BYTES) {
-            ByteRows.decode(start + HEADER_BYTES, start + length, out);
-        } else {
-            switch (FORMS[form]) {
-                case PLAIN -> {
-                    requireRoom(HEADER_BYTES + (long) out.rows() * out.cols() * Float.BYTES, length);
-                    plain(in, out).copyTo(out);
-                }
-                case SPARSE -> Bitmaps.decode(start + HEADER_BYTES, start + length, out);
-                case TIGHT -> TightRows.decode(start + HEADER_BYTES, start + length, out);
+        long body = start + HEADER_BYTES;
+        long end = start + length;
+        switch (form) {
+            case PLAIN -> {
+                requireRoom(plainLength(out), length);
+                plain(in, out).copyTo(out);
             }
+            case SPARSE -> Bitmaps.decode(body, end, out);
+            case TIGHT -> TightRows.decode(body, end, out);
+            case INTEGERS -> new IntegerRows(out, out.cols(), null).decode(body, end);
+            case BYTES -> ByteRows.decode(body, end, out);
+            case SUMS -> throw malformed("it holds partial sums");
         }
         Reference.reachabilityFence(out);
         Reference.reachabilityFence(in);
+    }
+
+    private static long plainLength(Matrix shape) {
+        return HEADER_BYTES + (long) shape.rows() * shape.cols() * Float.BYTES;
     }
 
     private static Matrix plain(MemorySegment message, Matrix shape) {
@@ -155,7 +164,11 @@ public final class MatrixCodec {
 
     static void require(boolean condition, String problem) {
         if (!condition) {
-            throw new IllegalArgumentException("cannot decode a matrix: " + problem);
+            throw malformed(problem);
         }
+    }
+
+    private static IllegalArgumentException malformed(String problem) {
+        return new IllegalArgumentException("cannot decode a matrix: " + problem);
     }
 }
