@@ -9,8 +9,6 @@ import java.util.Optional;
 
 /** Measures versions on the rows that training never sees. It runs on a gateway, and its sums are exact, so its results are the same on any nodes. */
 public interface Validator {
-    String NO_ROWS = "No row of the model's source is held out; it needs more rows, or a larger holdout";
-
     /**
      * A bounded sample of a job's held-out rows, which depends on its recipe alone.
      *

@@ -159,7 +159,7 @@ public final class ClusterValidator implements Validator {
                 .or(() -> drawAmong(source, unbounded, lease))
                 .orElseThrow();
         if (files.isEmpty()) {
-            throw new FeedException(NO_ROWS);
+            throw new FeedException.NothingHeldOut();
         }
         LOG.info(
                 "The held-out rows of model '%s' were drawn in %s",
@@ -308,7 +308,7 @@ public final class ClusterValidator implements Validator {
             scan.forEachReport(Metrics.class, (_, part) -> total.add(part));
         }
         if (total.rows() == 0) {
-            throw new FeedException(NO_ROWS);
+            throw new FeedException.NothingHeldOut();
         }
         return (float) total.loss();
     }
