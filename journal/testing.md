@@ -343,3 +343,10 @@ The lookups' ranges overlap. But beside training, all three new runs missed the 
 
 Of two runs of the suite on nearly the same code, one failed `HostileClientsTest.aRowPatternThatWouldFillTheHeapIsBlamed`, for `A{2000000000}`, on db05d0ce. The gateway said that its heap was full and ended, and nine later cases failed with it.
 Its last full collection had left 539 MB, which is less than it had survived seconds before. [The cause](bugs/hungry-planning-filled-the-heap-in-one-step.md) was a list that grew in one step.
+
+## Two changed fault tests, read by someone who changed neither
+
+- **`GroupUpkeepTest` is as strict.** When the floor of the repair pace went from 32 to 16 MB a second, its window for 16 MB went from 400-500 to 900-1,000 simulated ms. It is as wide, it still ends exactly at bytes over pace,
+  and the old pace would fail it. The workload and the check that last copies come first are the same.
+- **`WorkerLossTest` had become weaker.** Merging left Trino's tasks, so the check for a second attempt went, and the test would have passed had no step met the paused worker. Only odds stood in for it: each of 25 steps draws
+  one of three workers. Nothing showed such a step from outside, so the gateway now logs one that gets no answer, and the test demands that line for the paused worker's port.

@@ -91,6 +91,9 @@ final class WorkerLossTest {
         }
         cluster.awaitHealthy();
 
+        assertThat(cluster.node(0).log())
+                .containsPattern("merging \\S+\\.days got no answer from \\S+:"
+                        + cluster.node(3).port());
         assertThat(sql.column("SELECT file FROM \"days$files\"")).hasSize(25);
         assertThat(sql.rows("SELECT count(*), sum(n) FROM days")).containsExactly(List.of(200L, 20_100L));
         assertThat(sql.column("SELECT bucket FROM \"crumbs$files\"")).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);

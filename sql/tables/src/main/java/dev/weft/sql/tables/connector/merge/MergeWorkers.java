@@ -18,6 +18,7 @@ import dev.weft.sql.tables.connector.write.Sinks;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
+import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.function.Function;
 
 /** Has each step of a merge carried out by a node that holds its files. Only names and summaries pass the gateway. */
 final class MergeWorkers implements AutoCloseable {
+    private static final Logger LOG = Logger.get(MergeWorkers.class);
     private static final Endpoint<Order, FileChanges> REWRITE =
             new Endpoint<>("table.merge", Order.class, FileChanges.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
@@ -86,18 +88,35 @@ final class MergeWorkers implements AutoCloseable {
         long rowBytes =
                 step.inputs().stream().mapToLong(UnfinishedFile::rowBytes).max().orElseThrow();
         var order = new Order(name.getSchemaName(), name.getTableName(), table, lease, files, rowBytes, step.origin());
-        Member worker = workerFor(files.getLast());
-        var answer = new CompletableFuture<FileChanges>();
-        FanOut.run(List.of(worker), _ -> answer.complete(node.rpc().call(worker, REWRITE, order, TIMEOUT)), () -> {
-            if (!node.membership().isAlive(worker.id())) {
-                throw new ClusterException("The node at %s failed while it merged files".formatted(worker.address()));
-            }
-        });
-        FileChanges written = answer.join();
+        FileChanges written = send(order, workerFor(files.getLast()));
         if (written.added().stream().mapToLong(entry -> entry.tree().rows()).sum() != step.rows()) {
             throw new IllegalStateException("A merge must keep every row");
         }
         return written;
+    }
+
+    private FileChanges send(Order order, Member worker) {
+        var answer = new CompletableFuture<FileChanges>();
+        try {
+            FanOut.run(
+                    List.of(worker),
+                    _ -> answer.complete(node.rpc().call(worker, REWRITE, order, TIMEOUT)),
+                    () -> requireAlive(worker));
+        } catch (ClusterException e) {
+            if (!(e instanceof RemoteFailure)) {
+                LOG.info(
+                        "A step of merging %s.%s got no answer from %s",
+                        order.schema(), order.name(), worker.address());
+            }
+            throw e;
+        }
+        return answer.join();
+    }
+
+    private void requireAlive(Member worker) {
+        if (!node.membership().isAlive(worker.id())) {
+            throw new ClusterException("The node at %s failed while it merged files".formatted(worker.address()));
+        }
     }
 
     private Member workerFor(FileRef file) {
