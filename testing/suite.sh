@@ -22,10 +22,11 @@ long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCat
 # ./weft test quick leaves out these unit tests, which take longer than about fifteen seconds, and the acceptance and fuzz modules.
 # Whatever starts, stops or damages real gateways is among them.
 slow_unit_tests=('*GatewayTest' GatewayChaosTest GatewayDiskTest GatewayFailureTest FailedStepsTest RunningClusterTest CatalogRecoveryTest
-    DamagedCatalogTest CatalogFolderTest ReplicaTest GrowthTest StoreSimulationTest TrainingSimulationTest StoreNodeTest FullHeapExitTest
+    DamagedCatalogTest CatalogFolderTest ReplicaTest GrowthTest '*SimulationTest' StoreNodeTest FullHeapExitTest
     UniformBatchesTest ClusterFeedsTest 'TableCommitterTest#writesThatQueueWithoutAMajorityGiveUpTogether' ExecutorTest ShortOfMemoryTest
     EncryptedLinkTest PlannerTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest
-    GradientTest CuttersTest FramesTest AnyOrderSumsTest SickNodesTest)
+    GradientTest CuttersTest FramesTest AnyOrderSumsTest SickNodesTest GroupUpkeepTest GroupBalancerTest RebalancingTest
+    Int8PrecisionTest KeyedPlansTest TrinoOverridesTest CredentialsTest ArchiveWriterTest)
 
 # Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm or Python client.
 install_tools_for() {
