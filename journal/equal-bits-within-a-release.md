@@ -19,3 +19,11 @@ The job ends as failed, so nothing is published unjudged. Its spools need no ste
 A row that changed sides would put trained rows among those that judge the model. Models from before 19a2af73 were split with all copies of a row on one side, and by decimals and timestamps that were rounded to a double or to microseconds.
 Refusing all of them was the least code, but most have an `id` of a plain type, and nothing changes for those. So `HoldoutSides` refuses only where a side could change: if a column of such a type decides it, or when a copy comes
 whose own side is not that of the first. The stored `exactHashes` stays, as the mark of such a model. The rule on types is cautious, since a `DECIMAL(38, 2)` of small values would have kept its sides; telling that would have kept the old hash alive.
+
+## What still knows of format 1
+
+| Where | Why it stays |
+|---|---|
+| The constructor of `ModelOptions` | It gives a meaning to fields that stored options lack. Those are copied into every recipe and job, so a step of the migration would be far longer than its few lines |
+| `ContentAge.ofInputs` and `withModelsDated` | They date a model whose rights hold no date, and that decides who may see its inputs |
+| `Tags.of` and the constructor of `VersionEdit` | A model from before tags has no record of them, and its latest version counts as published. This could be a step of the migration, and is not yet |

@@ -29,7 +29,7 @@ Each is shown by a test of ours instead, which someone who wrote neither has com
 
 | Script | Why it cannot run as it is | Our test |
 |---|---|---|
-| Case 09, class weights | Its ninth night is 2.9% worse in the weighted loss and is rightly withheld, and it then scores without a version | `PublishingTest.withClassWeightsEachNightIsJudgedByTheWeightedLossOfAllItsRows` |
+| Nightly training with class weights | Its ninth night is 2.9% worse in the weighted loss and is rightly withheld, and it then scores without a version | `PublishingTest.withClassWeightsEachNightIsJudgedByTheWeightedLossOfAllItsRows` |
 | F3, a holdout of repeated rows | Its rows have no signal, so its model is no better than a constant, and it scores without a version | `feed/repeated-rows.sql` |
 | B14, a drained gateway that leads | It drains one of three machines without `--force` | `DrainedLeaderTest`. It was judged slightly weaker while it repeated `TRAIN` for 180 s. Like the script, it now sends one and waits 60 |
 
@@ -54,7 +54,7 @@ These ran on 67a988ca, all at once, at a load of up to 160. So few faults fitted
 
 | Check | Outcome |
 |---|---|
-| The 19 cases | 18 hold, and case 09 stops as said above |
+| The 19 cases | 18 hold, and the one with class weights stops as said above |
 | The 161 older reproductions but H4 | 159 hold, and B14 and F3 stop as said above |
 | The outside checker, seed 81457 | 7 faults and 8,626 statements. All 28 rules held |
 | `weft faults`, seed 81458 | 3 wiped disks, 2 drains and a recovery, and 5,122 statements. All 22 were kept. It drew no kill of a gateway and no old disk |

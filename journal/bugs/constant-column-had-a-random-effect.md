@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** trying on 19a2af73 the troubles that people have had with other systems
-- **Reproduction:** case 02, which holds now
+- **Reproduction:** a script of that review, which holds now
 - **Test:** `AwkwardColumnsTest.mixedColumnsAreLearnedAndStrangeValuesDoNoHarm`, `ScalingFitterTest`
 
 **How it showed.** Trained on a toll of 0 and scored with 40, the RMSE went from 0.59 to between 114 and 417. A column that varied only by rounding was divided by its tiny deviation.

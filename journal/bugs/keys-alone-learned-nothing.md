@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** trying on 19a2af73 the troubles that people have had with other systems
-- **Reproduction:** case 01, which holds now
+- **Reproduction:** a script of that review, which holds now
 - **Test:** `AwkwardColumnsTest.anInputIsLearnedAlone`
 
 **How it showed.** With a customer and a product that decide the label, R² was 0.000 after ten epochs.

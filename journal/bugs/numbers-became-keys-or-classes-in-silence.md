@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** trying on 19a2af73 the troubles that people have had with other systems
-- **Reproduction:** case 08, which holds now
+- **Reproduction:** a script of that review, which holds now
 - **Test:** `ScriptsTest` (`feed/awkward-columns.sql`)
 
 **How it showed.** Ten `NA` among 5,000 weights made the column text, and every weight got a vector. A label of 47 amounts became 47 classes.

@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** trying on 19a2af73 the troubles that people have had with other systems
-- **Reproduction:** case 07, which holds now
+- **Reproduction:** a script of that review, which holds now
 - **Test:** `AwkwardColumnsTest.anInputIsLearnedAlone`
 
 **How it showed.** Amounts near 50,000 gave an R² of -286 in a map, and of 1.00 as columns.

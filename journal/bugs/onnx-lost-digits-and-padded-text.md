@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** trying on 19a2af73 the troubles that people have had with other systems
-- **Reproduction:** case 17, which holds now
+- **Reproduction:** a script of that review, which holds now
 - **Test:** `ExchangeTest.onnxKeepsTheDigitsOfALabelWithALargeMeanAndKnowsPaddedText`
 
 **How it showed.** For a label of seconds since 1970, ONNX gave five different values. A `CHAR(5)` as a client gets it counted as `(other)`.

@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** trying on 19a2af73 the troubles that people have had with other systems
-- **Reproduction:** case 05, which holds now
+- **Reproduction:** a script of that review, which holds now
 - **Test:** `ScriptsTest` (`feed/input-types.sql`)
 
 **How it showed.** Trained on timestamps and given the same local times with a zone, the accuracy fell from 1.00 to 0.42.

@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** trying on 19a2af73 the troubles that people have had with other systems
-- **Reproduction:** case 04, which holds now
+- **Reproduction:** a script of that review, which holds now
 - **Test:** `AwkwardColumnsTest.mixedColumnsAreLearnedAndStrangeValuesDoNoHarm`, `ExampleFormatTest.theCopiesOfARowAreMaskedEachByItselfAndAlikeInBothWaysOfReading`
 
 **How it showed.** Among ten carriers with a risk of 0.11, a new one got 0.15 to 0.23.
