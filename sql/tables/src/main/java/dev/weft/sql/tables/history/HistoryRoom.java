@@ -1,7 +1,7 @@
 package dev.weft.sql.tables.history;
 
 import dev.weft.cluster.base.Heap;
-import dev.weft.store.DiskReserve;
+import dev.weft.store.FreeRoomRule;
 import dev.weft.store.StoreStatus;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -18,7 +18,7 @@ final class HistoryRoom {
     private static final Logger LOG = Logger.get(HistoryRoom.class);
 
     /** Retention begins to shorten when twice this is free, and is zero when only this is. */
-    private static final DiskReserve RESERVE = new DiskReserve(0.1);
+    private static final FreeRoomRule RESERVE = new FreeRoomRule(0.1);
 
     /** What is given up is gone for good, so a shortage counts only once so many readings in a row have shown it. */
     private static final int READINGS = 5;

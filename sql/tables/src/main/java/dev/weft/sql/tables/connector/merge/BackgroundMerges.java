@@ -10,7 +10,7 @@ import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
-import dev.weft.store.DiskReserve;
+import dev.weft.store.FreeRoomRule;
 import dev.weft.store.Store;
 import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
@@ -36,7 +36,7 @@ public final class BackgroundMerges implements AutoCloseable {
     private static final int IDLE_FACTOR = 50;
 
     /** Earlier versions keep the files that were merged, so merging takes room, and leaves a byte free for every twenty that are stored. */
-    private static final DiskReserve RESERVE = new DiskReserve(1.0 / 21);
+    private static final FreeRoomRule RESERVE = new FreeRoomRule(1.0 / 21);
 
     private final ClusterNode node;
     private final Supplier<Boolean> roomy;

@@ -8,7 +8,7 @@ import java.util.OptionalDouble;
  *
  * @param share of the bytes that the disk holds or has free
  */
-public record DiskReserve(double share) {
+public record FreeRoomRule(double share) {
     /** Space takes seconds to come back, in which a write can fill this much. */
     private static final double BYTES_MIN = 1 << 30;
 
