@@ -19,6 +19,7 @@ import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -112,7 +113,8 @@ final class HoldoutReview {
         } catch (FeedException | EncodingException | ModelException e) {
             // The message can quote the source, which not everyone who sees the job may read.
             LOG.warn("Job %d cannot score its held-out rows: %s", job.id(), e.getMessage());
-            String reason = e instanceof FeedException.NothingHeldOut ? e.getMessage() : NOT_SCORED;
+            String reason =
+                    e instanceof FeedException.NothingHeldOut ? Objects.requireNonNull(e.getMessage()) : NOT_SCORED;
             return new HoldoutVerdict(Optional.of(result), Optional.of(reason));
         }
     }
