@@ -139,3 +139,6 @@ What the store owes is unchanged. A write whose receipts are on their way to a p
 
 **New seeds lost no file.** 8,000 schedules from 46,000,000 passed before any of these changes. 12,000 from 47,000,000 and above ran with the fix for writes and the old saboteur. In two of them [a restore gave up on a few dead disks](bugs/restore-gave-up-on-a-few-dead-disks.md).
 With that fixed, both pass, and so do 300 schedules of `BackupSimulationTest` from 48,000,000. Each of these faults showed only once in several thousand schedules, so rarer ones may be left.
+
+**Someone else traced seed 31001083 again, and agrees** that the saboteur destroyed both disks before any repair. By reading, they found its replacement as strict. They also showed two limits of the fix for writes.
+It does not help if the eldest node is itself on an empty folder, which is the open bug. And if the eldest's disk then fails, a write is refused although four machines are sound, with an error that names no remedy.

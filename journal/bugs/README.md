@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 546, 529 are fixed and 17 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 547, 530 are fixed and 17 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../docs/known-issues.md).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -537,6 +537,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`STOP TRAINING` gave up a save that was getting on, and with it the unsaved iterations](stop-gave-up-a-slow-save.md) |  | fixed |
 | PROMISE | [A healthy first iteration was shown as a stall](long-first-iteration-was-a-stall.md) |  | fixed |
 | PROMISE | [The death of one node cost a job two](one-death-cost-two-nodes.md) |  | fixed |
+| PROMISE | [A node whose folder had a space in its path could not train](space-in-a-nodes-folder-stopped-training.md) |  | fixed |
 
 ## Limits
 

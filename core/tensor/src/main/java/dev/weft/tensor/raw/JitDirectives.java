@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.management.JMException;
+import javax.management.JMRuntimeException;
 import javax.management.ObjectName;
 
 /**
@@ -64,21 +65,26 @@ final class JitDirectives {
 
     static void direct() {
         try {
-            Path file = Files.createTempFile("weft-jit", ".json");
-            try {
-                Files.writeString(file, DIRECTIVE);
-                ManagementFactory.getPlatformMBeanServer()
-                        .invoke(
-                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                                "compilerDirectivesAdd",
-                                new Object[] {new String[] {file.toString()}},
-                                new String[] {String[].class.getName()});
-            } finally {
-                Files.delete(file);
-            }
-        } catch (IOException | JMException e) {
+            addThrough(Files.createTempFile("weft-jit", ".json"));
+        } catch (IOException | JMException | JMRuntimeException e) {
             System.getLogger(JitDirectives.class.getName())
                     .log(Level.WARNING, "Cannot direct the JIT, so kernels may stay slow", e);
+        }
+    }
+
+    /** Returns the JVM's reply, and deletes the file. The JVM parses the arguments as one line, so the path needs quotes. */
+    static Object addThrough(Path file) throws IOException, JMException {
+        String quote = file.toString().contains("\"") ? "'" : "\"";
+        try {
+            Files.writeString(file, DIRECTIVE);
+            return ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "compilerDirectivesAdd",
+                            new Object[] {new String[] {quote + file + quote}},
+                            new String[] {String[].class.getName()});
+        } finally {
+            Files.delete(file);
         }
     }
 }
