@@ -342,6 +342,9 @@ All 161 but H4 ran once, five at a time on twelve shared cores, at a load of abo
 
 To let B14 and F3 run as they are, a drain would have to give up a copy unasked, and `predict` use a withheld version. So both stay stopped, and the changelog has their steps.
 
+Two that had held doubtfully ran again on the same build, at a load of 25. B17 holds through a start that times out, and the log shows why: the gateway refuses to serve from an old disk, as it should.
+**A3 broke.** In the first run its last write had failed after 48 s, which is within the script's margin but beyond the 40 s promised. In the second it saw errors after [5, 5, 5, 20, 26, 30, 32, 35, 35, 35, 35, 35, 35, 35] s, and 2 still waiting after 55 s. That is not mended.
+
 ## With balancing, partial restores and a day of history
 
 Someone who had written none of the system checked [the later promises](promises.md) on four cores of their own and six shared ones of a Zen 5 EPYC, at a load of 30 to 120. The system was that of 1a0d90f7. Each seed was new and ran once.
