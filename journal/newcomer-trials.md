@@ -47,3 +47,8 @@ So the tutorial's settings learn a table this small by heart, and the cure that 
 | A `TRAIN` for 30 epochs ended at version 401 without a reason, and the next said only "The job made no version" | The tutorial and the page on models now explain early stopping there. The result of `TRAIN` still does not mention it |
 | The tutorial did not say how to get the predictions into a file | It shows `weft unload` |
 | The index left out `system.iterations` and `system.audit` | It lists them |
+
+## A fresh clone, and the archive
+
+With an empty Maven repository, a fresh clone built in 168 s, and `./weft demo` finished its tour. The archive, unpacked in a path with a space, [could not train](bugs/space-in-a-nodes-folder-stopped-training.md).
+With that fixed, its three nodes trained three layers of 1,024 in 8 bits, on `onednn avx512_core_vnni`.

@@ -43,3 +43,5 @@ Three nodes of two cores, on a shared Zen 5 EPYC at a load of about 70, without 
 | Second | 3.4 s | 8.7 s | 1 |
 | Third | 3.4 s | 5.5 s | 1 |
 | Fourth | 3.0 s | 4.0 s | 1 |
+
+Commit bd25eb6b leaves those who wait for an equal statement out of the quota, and halved the time of 300 equal joins beside training. It is in the history but not in use, since nobody has tried it with hostile clients.

@@ -305,6 +305,11 @@ The disks grew by 1,349 kB a minute, of which appends explain 822. The rest is 5
 They are [kept for a day](kept-files.md) on purpose, which the check did not know. The verdict stands. The check now counts the files that a table's history names, but no night has run with that, or with merging.
 The job needed 57 attempts, nearly half of them to take a node in again, since its model embeds keys.
 
+**A fifth night failed on the disks, and on one gateway's memory, threads and open files.** [It ran](runs/20270109T011221-night-1a0d90f.json) on 1a0d90f7 as the fourth had, and was the first with merging, history and balancing.
+All its fingerprints were equal, and none of 14,437 checked answers was wrong. Gateway 0 grew by 1,837 kB a minute, from 244 to 269 threads, and from 337 to 379 open files. We have not traced that. Gateway 2 was level.
+The disks grew by 20 MB a minute, of which appends explain 3. [The balancer had chased the job's files](bugs/balancer-chased-a-jobs-files.md), which is fixed. No whole night has run since.
+It will probably still fail there, since the moves that follow a wiped disk also leave copies that are kept for a day.
+
 ## What the fixes cost
 
 ad0d0f4c and a77b0936 ran in turn, three times each, on eight cores of an otherwise idle AMD EPYC. Both benchmarks were shorter than their defaults, and `desk` had a smaller table.
