@@ -43,3 +43,6 @@ Three nodes of two cores, on a shared Zen 5 EPYC at a load of about 70, without 
 | Second | 3.4 s | 8.7 s | 1 |
 | Third | 3.4 s | 5.5 s | 1 |
 | Fourth | 3.0 s | 4.0 s | 1 |
+
+**Beside training, on gateways that also train, the target was missed.** Just after a start, at a load of 100, a smaller join took 7.5 and 5.8 s for one user, and 44 and 35 s for 300, although one query answered them all.
+The likely cause is that each who waits asks once a second, and those requests were charged to the same quota as the query's tasks. They are now left out of it. That has not been measured yet.

@@ -9,12 +9,16 @@ import jakarta.servlet.ServletResponse;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Charges HTTP requests to the quota. A small query costs a node far more in requests than in rows. They are never
  * delayed themselves: the debt holds the tasks back, and so the queries that would follow.
  */
 public final class RequestMeter implements Filter {
+    /** The attribute whose flag is set for a request whose statement waits for an equal one. A crowd of those would hold back the very query that they wait for. */
+    public static final String ONLY_WAITS = RequestMeter.class.getName();
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** Most replies are written later by another thread, out of sight. */
@@ -30,11 +34,18 @@ public final class RequestMeter implements Filter {
     @Override
     public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
             throws IOException, ServletException {
+        var onlyWaits = new AtomicBoolean();
+        request.setAttribute(ONLY_WAITS, onlyWaits);
         long before = THREADS.getCurrentThreadCpuTime();
         try {
             chain.doFilter(request, response);
         } finally {
-            cpuQuota.charge(WITH_REPLY * (THREADS.getCurrentThreadCpuTime() - before), true);
+            long cpuNanos = WITH_REPLY * (THREADS.getCurrentThreadCpuTime() - before);
+            if (!onlyWaits.get()) {
+                cpuQuota.charge(cpuNanos, true);
+            } else {
+                cpuQuota.exempt(cpuNanos);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.shortcut;
 
 import com.google.inject.Inject;
+import dev.weft.sql.trino.admission.RequestMeter;
 import dev.weft.sql.trino.shortcut.statement.Answer;
 import io.trino.client.QueryResults;
 import io.trino.client.StatementStats;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Puts the shortcuts' answers into the client protocol, in place of a reply that would say that the statement is queued. */
 @Priority(Priorities.USER - 1)
@@ -30,6 +32,11 @@ public final class ShortcutReplies implements ContainerRequestFilter, ContainerR
 
     @Override
     public void filter(ContainerRequestContext request) {
+        if (request.getMethod().equals("GET")
+                && request.getUriInfo().getPathParameters().getFirst("queryId") instanceof String polled
+                && polled.matches("[_a-z0-9]+")) {
+            noteIfWaiting(request, new QueryId(polled));
+        }
         if (request.getMethod().equals("DELETE")
                 && request.getUriInfo().getPathParameters().getFirst("queryId") instanceof String id) {
             try {
@@ -51,11 +58,18 @@ public final class ShortcutReplies implements ContainerRequestFilter, ContainerR
         if (request.getMethod().equals("POST")) {
             shortcuts.offer(id).ifPresent(session -> request.setProperty(FamiliarRequests.SESSION, session));
             answer = shortcuts.fetchAtOnce(id);
+            noteIfWaiting(request, id);
         } else {
             answer = shortcuts.fetch(id);
             shortcuts.replied(id, reply);
         }
         answer.ifPresent(found -> response.setEntity(replyWith(found, id, reply.getInfoUri(), start)));
+    }
+
+    private void noteIfWaiting(ContainerRequestContext request, QueryId id) {
+        if (request.getProperty(RequestMeter.ONLY_WAITS) instanceof AtomicBoolean flag) {
+            flag.set(shortcuts.waitsForAnother(id));
+        }
     }
 
     static QueryResults replyWith(Answer answer, QueryId id, URI info, long startNanos) {

@@ -132,6 +132,12 @@ final class Shortcuts implements Bypass {
         });
     }
 
+    boolean waitsForAnother(QueryId id) {
+        return open.get(id) instanceof Open statement
+                && statement.asker.waiting().isDone()
+                && !statement.outcome.isDone();
+    }
+
     Session sessionLike(Session earlier) {
         return Session.builder(earlier)
                 .setQueryId(ids.createNextQueryId())
