@@ -21,17 +21,37 @@ public final class Migration {
          * nothing. It needs no conditions, since nothing else changes users' records meanwhile.
          */
         void advance(Transaction.Builder change);
+
+        /** Whether records that began in the given format need this step. */
+        default boolean isNeededBy(int format) {
+            return true;
+        }
     }
 
-    private record Progress(int format) {
-        static final Progress UNDER_WAY = new Progress(0);
-        static final Progress DONE = new Progress(DataFormat.CURRENT);
+    private record EarlierStep(int since, Step step) implements Step {
+        @Override
+        public void advance(Transaction.Builder change) {
+            step.advance(change);
+        }
+
+        @Override
+        public boolean isNeededBy(int format) {
+            return format < since;
+        }
     }
+
+    /** @param format the last that all records had, or 0 if that is not known. It rises only when a migration is complete */
+    private record Progress(int format) {}
 
     private final List<Step> steps;
 
     public Migration(List<Step> steps) {
         this.steps = List.copyOf(steps);
+    }
+
+    /** A step that came with the given format. It is not made again on records of that format or a later one. */
+    public static Step toFormat(int format, Step step) {
+        return new EarlierStep(format, step);
     }
 
     /**
@@ -56,7 +76,7 @@ public final class Migration {
                 .map(record -> new Entry(record.key(), record.json(), 0, record.roots()))
                 .toList();
         Snapshot migrated = Snapshot.EMPTY.advance(0, entries, List.of());
-        for (var piece = nextPiece(migrated); piece.isPresent(); piece = nextPiece(migrated)) {
+        for (var piece = nextPiece(migrated, format); piece.isPresent(); piece = nextPiece(migrated, format)) {
             migrated = piece.get().build().applyTo(migrated, 0);
         }
         return migrated.scan("").stream()
@@ -69,15 +89,19 @@ public final class Migration {
         if (isCurrent(snapshot)) {
             return Transaction.on(snapshot).build();
         }
-        return nextPiece(snapshot)
-                .map(piece -> piece.put(KEY, Progress.UNDER_WAY))
-                .orElseGet(() -> Transaction.on(snapshot).put(KEY, Progress.DONE))
+        int format = formatOf(snapshot);
+        return nextPiece(snapshot, format)
+                .map(piece -> piece.put(KEY, new Progress(format)))
+                .orElseGet(() -> Transaction.on(snapshot).put(KEY, new Progress(DataFormat.CURRENT)))
                 .requireUnchanged(KEY)
                 .build();
     }
 
-    private Optional<Transaction.Builder> nextPiece(Snapshot snapshot) {
+    private Optional<Transaction.Builder> nextPiece(Snapshot snapshot, int format) {
         for (Step step : steps) {
+            if (!step.isNeededBy(format)) {
+                continue;
+            }
             Transaction.Builder change = Transaction.on(snapshot);
             step.advance(change);
             if (!change.build().writesNothing()) {
@@ -88,6 +112,10 @@ public final class Migration {
     }
 
     private static boolean isCurrent(Snapshot snapshot) {
-        return snapshot.get(KEY, Progress.class).equals(Optional.of(Progress.DONE));
+        return formatOf(snapshot) == DataFormat.CURRENT;
+    }
+
+    private static int formatOf(Snapshot snapshot) {
+        return snapshot.get(KEY, Progress.class).map(Progress::format).orElse(0);
     }
 }

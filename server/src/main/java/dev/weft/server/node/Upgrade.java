@@ -17,13 +17,14 @@ import java.util.List;
 /** The steps that bring stored records to the current format, in their order. {@code UpgradeTest} tries them on each release's files. */
 final class Upgrade {
     static final Migration MIGRATION = new Migration(List.of(
-            BrokenRestore::discard,
-            SchemaRepair::mendNext,
-            ProvenanceMigration::recordNext,
-            PublishingMigration::noteNextWithheld,
-            PublishingMigration::forgetNextBestLosses,
+            Migration.toFormat(3, BrokenRestore::discard),
+            Migration.toFormat(3, SchemaRepair::mendNext),
+            Migration.toFormat(3, ProvenanceMigration::recordNext),
+            Migration.toFormat(3, PublishingMigration::noteNextWithheld),
+            Migration.toFormat(3, PublishingMigration::forgetNextBestLosses),
+            // Every upgrade makes this step.
             UpgradedJobs::endNext,
-            DefinitionMigration::defineNext));
+            Migration.toFormat(3, DefinitionMigration::defineNext)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

@@ -11,6 +11,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.testkit.MemoryCatalog;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,27 @@ final class MigrationTest {
         overtaken.bringUpToDate(catalog);
 
         assertThat(catalog.snapshot().get("sum", Integer.class)).hasValue(3);
+    }
+
+    @Test
+    void aStepOfAnEarlierFormatIsNotMadeAgain() {
+        catalog.update(snapshot -> Transaction.on(snapshot)
+                .put("cluster/format", Map.of("format", 3))
+                .build());
+        put("old/a", 1);
+        put("old/b", 2);
+        Migration.Step forbidden = _ -> {
+            throw new IllegalStateException("It was made again");
+        };
+        var steps = new Migration(
+                List.of(Migration.toFormat(3, forbidden), Migration.toFormat(4, MigrationTest::addNextToTheSum)));
+        List<Put> records = List.of(new Put("old/a", "1", List.of()));
+
+        steps.bringUpToDate(catalog);
+
+        assertThat(catalog.snapshot().get("sum", Integer.class)).hasValue(3);
+        assertThat(steps.upToDate(3, records)).containsExactly(new Put("sum", "1", List.of()));
+        assertThatThrownBy(() -> steps.upToDate(2, records)).hasMessage("It was made again");
     }
 
     @Test
