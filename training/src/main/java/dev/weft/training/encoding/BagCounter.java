@@ -12,7 +12,7 @@ import java.util.Map;
 public final class BagCounter {
     private final Feature.Bag bag;
     private final Map<String, Integer> known;
-    private final List<Double> others = new ArrayList<>();
+    private List<Double> others = new ArrayList<>();
 
     /** The weight at each position, which is zero except at the positions that are listed. */
     private final float[] weights;
@@ -36,7 +36,7 @@ public final class BagCounter {
             listed[positions[entry]] = false;
         }
         size = 0;
-        others.clear();
+
         if (!cells.isNull(row)) {
             cells.terms(row, this::add);
         }
@@ -51,6 +51,8 @@ public final class BagCounter {
             positions[size++] = known.size();
             weights[known.size()] = (float) total;
         }
+        // A counter is kept for long, and must not keep the room of its longest bag.
+        others = new ArrayList<>();
         if (!bag.weights().isEmpty()) {
             scale();
         }

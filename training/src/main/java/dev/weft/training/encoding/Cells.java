@@ -24,6 +24,11 @@ public interface Cells {
     /** The length of a vector. */
     int length(int row);
 
+    /** The {@link RowMemory} that it takes to work on any value, NULL included. */
+    default long heapBytes(int row) {
+        return 0;
+    }
+
     /** Copies a vector, with NaN for a NULL element. */
     void vector(int row, double[] into);
 

@@ -28,6 +28,7 @@ public final class FeatureEncoder {
     private record Binding(int column, Span inputs, ColumnEncoder encoder) {}
 
     private final List<Binding> bindings = new ArrayList<>();
+    private final List<Integer> columnsOfTexts = new ArrayList<>();
     private final List<Feature.Embedded> embedded;
     private final List<CrossEncoder> crosses;
     private final List<SourceColumn> columns;
@@ -42,6 +43,9 @@ public final class FeatureEncoder {
                     Span.of(feature.width()).shift(offset),
                     ColumnEncoder.of(feature)));
             offset += feature.width();
+            if (feature instanceof Feature.Category || feature instanceof Feature.Bag) {
+                columnsOfTexts.add(bindings.getLast().column());
+            }
         }
         embedded = encoding.embedded();
         crosses = encoding.crosses().stream()
@@ -86,11 +90,25 @@ public final class FeatureEncoder {
 
     /** Does as {@link KeyEncoder#rowsToEncodeAtOnce} does, for all the embedded bags. */
     public int rowsToEncodeAtOnce(RowPage rowPage, int[] rows) {
-        List<Cells> bags = embedded.stream()
+        return KeyEncoder.rowsToEncodeAtOnce(embeddedBags(rowPage), rows);
+    }
+
+    /** The {@link RowMemory} that it takes to encode some rows. Their keys are held together, and all else a value at a time. */
+    public long heapBytes(RowPage rowPage, int[] rows) {
+        long longest = 0;
+        for (int column : columnsOfTexts) {
+            for (int row : rows) {
+                longest = Math.max(longest, rowPage.column(column).heapBytes(row));
+            }
+        }
+        return longest + KeyEncoder.heapBytes(embeddedBags(rowPage), rows);
+    }
+
+    private List<Cells> embeddedBags(RowPage rowPage) {
+        return embedded.stream()
                 .filter(Feature.Embedded::bag)
                 .map(feature -> rowPage.column(SourceColumn.positionOf(feature.column(), columns)))
                 .toList();
-        return KeyEncoder.rowsToEncodeAtOnce(bags, rows);
     }
 
     public static void checkKind(Feature feature, SourceColumn column) {
@@ -142,10 +160,11 @@ public final class FeatureEncoder {
                 yield (cells, row, into, offset) -> into[offset + lookup.position(cells, row)] = 1;
             }
             case Feature.Bag bag -> bagWriter(bag);
-            case Feature.Embedded embedded -> {
-                var keys = new KeyEncoder(embedded);
-                yield (cells, row, into, offset) -> into[offset] = keys.count(cells, row) == 0 ? 1 : 0;
-            }
+            // Writers are kept for long, and an encoder keeps the room of its longest bag.
+            case Feature.Embedded embedded
+            when embedded.bag() ->
+                (cells, row, into, offset) -> into[offset] = new KeyEncoder(embedded).count(cells, row) == 0 ? 1 : 0;
+            case Feature.Embedded _ -> (cells, row, into, offset) -> into[offset] = cells.isNull(row) ? 1 : 0;
         };
     }
 

@@ -3,6 +3,7 @@ package dev.weft.training.encoding;
 import dev.weft.tensor.SplitMix;
 import dev.weft.tensor.sparse.SparseRows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,7 @@ public final class KeyEncoder {
 
     private final boolean bag;
     private final Optional<Feature.KeyWeights> scaling;
-    private final List<Term> terms = new ArrayList<>();
+
     private long[] keys = new long[1];
     private float[] weights = {1};
 
@@ -59,6 +60,13 @@ public final class KeyEncoder {
         return rows.length;
     }
 
+    /** The {@link RowMemory} that it takes to hold the keys that some rows have in these bags. */
+    public static long heapBytes(List<Cells> bags, int[] rows) {
+        return bags.stream()
+                .flatMapToLong(bag -> Arrays.stream(rows).mapToLong(bag::heapBytes))
+                .sum();
+    }
+
     /** Reads a row, and returns how many different keys it has. They are then at hand in ascending order. */
     public int count(Cells cells, int row) {
         if (cells.isNull(row)) {
@@ -68,11 +76,11 @@ public final class KeyEncoder {
             keys[0] = keyOf(cells.hash(row));
             return 1;
         }
-        terms.clear();
+        List<Term> terms = new ArrayList<>();
         cells.termIds(row, (id, weight) -> terms.add(new Term(keyOf(id), weight)));
         // A map's entries come in any order, so they are sorted before the weights of equal keys are added up.
         terms.sort(Comparator.comparingLong(Term::key).thenComparingDouble(Term::weight));
-        scaling.ifPresent(this::scale);
+        scaling.ifPresent(scaled -> scale(terms, scaled));
         if (keys.length < terms.size()) {
             keys = new long[terms.size()];
             weights = new float[terms.size()];
@@ -92,7 +100,7 @@ public final class KeyEncoder {
         return count;
     }
 
-    private void scale(Feature.KeyWeights scaled) {
+    private static void scale(List<Term> terms, Feature.KeyWeights scaled) {
         double total = 0;
         for (Term term : terms) {
             total += Math.abs(scaled.each().precisely(term.weight()));

@@ -66,6 +66,13 @@ public record StoredRows(RowPage page, long[] copies) {
         }
 
         @Override
+        public long heapBytes(int row) {
+            return isNull(row)
+                    ? 0
+                    : RowMemory.bytesFor(0, values.get(row).termIds.size());
+        }
+
+        @Override
         public long hash(int row) {
             return isNull(row) ? 0 : values.get(row).hash;
         }
@@ -73,17 +80,19 @@ public record StoredRows(RowPage page, long[] copies) {
 
     /** One row, without the number of its copies. Terms are sorted, since equal maps can have their entries in any order. */
     public static byte[] write(List<SourceColumn> columns, RowPage page, int row) {
-        ByteArrayDataOutput out = ByteStreams.newDataOutput();
-        for (int position = 0; position < columns.size(); position++) {
-            Cells cells = page.column(position);
-            out.writeBoolean(cells.isNull(row));
-            if (!cells.isNull(row)) {
-                out.writeLong(cells.hash(row));
-                writeTermIds(columns.get(position), cells, row, out);
-                writeValue(columns.get(position), cells, row, out);
+        try (var _ = RowMemory.reserve(RowMemory.ofRow(page.columns(), row))) {
+            ByteArrayDataOutput out = ByteStreams.newDataOutput();
+            for (int position = 0; position < columns.size(); position++) {
+                Cells cells = page.column(position);
+                out.writeBoolean(cells.isNull(row));
+                if (!cells.isNull(row)) {
+                    out.writeLong(cells.hash(row));
+                    writeTermIds(columns.get(position), cells, row, out);
+                    writeValue(columns.get(position), cells, row, out);
+                }
             }
+            return out.toByteArray();
         }
-        return out.toByteArray();
     }
 
     public static StoredRows read(List<SourceColumn> columns, byte[] bytes) {

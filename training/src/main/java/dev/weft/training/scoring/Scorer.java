@@ -14,6 +14,7 @@ import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.model.Loans;
@@ -217,8 +218,12 @@ public final class Scorer {
         boolean ofLogits = rows.length > 0 && predictsLogits();
         if (rows.length > chunkRows && encoder.rowsToEncodeAtOnce(rowPage, rows) == rows.length) {
             for (Operator.Lookup lookup : forward(chunkRows).lookups()) {
-                weights.vectors()
-                        .prefetch(lookup.slot(), () -> encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
+                try (var _ = RowMemory.reserve(encoder.heapBytes(rowPage, rows))) {
+                    weights.vectors()
+                            .prefetch(
+                                    lookup.slot(),
+                                    () -> encoder.encodeKeys(lookup.input(), rowPage, rows, rows.length));
+                }
             }
         }
         // Other work has no helpers, since theirs would be charged to the clients' quota. A pass that borrows memory
@@ -274,7 +279,9 @@ public final class Scorer {
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             ForwardPass pass = forward(Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1)));
             var examples = new EncodedRows(all.encoder(), all.page(), Arrays.copyOf(next, chunk.length()));
-            run(pass, examples, workspace, result -> report(result, ofLogits, chunk, predictions));
+            try (var _ = RowMemory.reserve(all.encoder().heapBytes(all.page(), examples.rows()))) {
+                run(pass, examples, workspace, result -> report(result, ofLogits, chunk, predictions));
+            }
             first = chunk.to();
         }
     }
@@ -288,10 +295,13 @@ public final class Scorer {
             int[] next = IntStream.range(first, Math.min(rowPage.size(), first + chunkRows))
                     .toArray();
             int[] rows = Arrays.copyOf(next, encoder.rowsToEncodeAtOnce(rowPage, next));
-            slots.forEach((input, slot) -> counts.merge(
-                    encoding.keyNames().get(input),
-                    weights.vectors().rowsOfUnknownKeys(slot, encoder.encodeKeys(input, rowPage, rows, rows.length)),
-                    Long::sum));
+            try (var _ = RowMemory.reserve(encoder.heapBytes(rowPage, rows))) {
+                slots.forEach((input, slot) -> counts.merge(
+                        encoding.keyNames().get(input),
+                        weights.vectors()
+                                .rowsOfUnknownKeys(slot, encoder.encodeKeys(input, rowPage, rows, rows.length)),
+                        Long::sum));
+            }
             first += rows.length;
         }
         counts.values().removeIf(count -> count == 0);

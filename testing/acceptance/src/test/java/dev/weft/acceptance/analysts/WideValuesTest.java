@@ -85,6 +85,35 @@ final class WideValuesTest {
     }
 
     @Test
+    void everyFunctionScoresALongBagAndRefusesOneThatWouldFillTheHeap() {
+        sql.execute(
+                "CREATE MODEL long_bags WITH (label = 'y', embed = ARRAY['tags'], embedding_size = 1, hidden = ARRAY[]) AS SELECT ARRAY[id % 9] tags, id % 2 = 0 y"
+                        + NUMBERS.formatted(100));
+        sql.execute("TRAIN MODEL long_bags FOR 1 ITERATION");
+        String row = "SELECT array_agg(id % 1000 ORDER BY id) tags, true y" + NUMBERS.replace("%d", "?");
+        for (String function : List.of(
+                "predict",
+                "explain_prediction",
+                "evaluate",
+                "thresholds",
+                "feature_importance",
+                "drift",
+                "embeddings")) {
+            String call = "SELECT count(%s) FROM TABLE(%s('long_bags', %s TABLE(%s)))"
+                    .formatted(
+                            function.equals("embeddings") ? "embedding" : "model_version",
+                            function,
+                            function.equals("embeddings") ? "'tags'," : "",
+                            row);
+            assertThat(sql.longValue(call.replace("?", "400000"))).as(function).isPositive();
+            assertThatThrownBy(() -> sql.rows(call.replace("?", "1000000")), function)
+                    .hasMessageContaining("to be read by a model");
+        }
+        assertThatThrownBy(() -> sql.execute("ALTER MODEL long_bags REFIT AS " + row.replace("?", "1000000")))
+                .hasMessageContaining("to be read by a model");
+    }
+
+    @Test
     void aPredictionThatNeedsMoreThanTheNodeIsRefused() {
         String create = """
                 CREATE OR REPLACE MODEL padded AS SELECT 1e0 * id AS x %s USING RECURSIVE

@@ -709,6 +709,12 @@ final class GuardedClusterTest {
         assertThat(rhea.longValue(call)).isEqualTo(2);
         owner.run("TRAIN MODEL delays FOR 1 ITERATIONS");
         assertThat(rhea.longValue(call)).isEqualTo(3);
+        String drift = "SELECT * FROM TABLE(drift('delays', TABLE(SELECT 1 AS amount)))";
+        denied(rhea, drift);
+        owner.execute("GRANT SELECT ON wharf.pay TO rhea");
+        assertThat(rhea.rows(drift)).hasSize(1);
+        owner.execute("REVOKE SELECT ON wharf.pay FROM rhea");
+        denied(rhea, drift);
         owner.execute("DROP VIEW wharf.scored");
         owner.execute("DROP MODEL delays");
     }

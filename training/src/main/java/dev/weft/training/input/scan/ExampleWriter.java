@@ -7,6 +7,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.KeyEncoder;
+import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
@@ -75,11 +76,13 @@ final class ExampleWriter {
             }
             case Feature.Bag bag -> {
                 var counter = new BagCounter(bag);
-                yield (cells, row, out) -> writeBag(counter, counter.count(cells, row), out);
+                yield reserving((cells, row, out) -> writeBag(counter, counter.count(cells, row), out));
             }
             case Feature.Embedded embedded -> {
                 var keys = new KeyEncoder(embedded);
-                yield (cells, row, out) -> SpooledKeys.write(keys, keys.count(cells, row), embedded.bag(), out);
+                FieldWriter writer =
+                        (cells, row, out) -> SpooledKeys.write(keys, keys.count(cells, row), embedded.bag(), out);
+                yield embedded.bag() ? reserving(writer) : writer;
             }
             default -> {
                 FeatureEncoder.Writer dense = FeatureEncoder.writer(feature);
@@ -89,6 +92,14 @@ final class ExampleWriter {
                     dense.write(cells, row, inputs, 0);
                     out.putFloats(inputs);
                 };
+            }
+        };
+    }
+
+    private static FieldWriter reserving(FieldWriter writer) {
+        return (cells, row, out) -> {
+            try (var _ = RowMemory.reserve(cells.heapBytes(row))) {
+                writer.write(cells, row, out);
             }
         };
     }

@@ -74,6 +74,11 @@ record MixedCells(Cells cells, Feature feature, int column, Coalitions coalition
     }
 
     @Override
+    public long heapBytes(int row) {
+        return isGiven(row) ? cells.heapBytes(origin(row)) : 0;
+    }
+
+    @Override
     public long hash(int row) {
         return isGiven(row) ? cells.hash(origin(row)) : 0;
     }

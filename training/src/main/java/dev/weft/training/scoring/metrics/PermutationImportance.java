@@ -104,6 +104,10 @@ public final class PermutationImportance {
         return sample.toBytes();
     }
 
+    public long sampleBytes() {
+        return sample.bytes();
+    }
+
     public long rowsToScore() {
         return sample.size() * (encoding.features().size() + 1L);
     }

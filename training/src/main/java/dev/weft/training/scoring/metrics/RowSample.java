@@ -79,6 +79,12 @@ final class RowSample {
         return Json.toBytes(new Part(rows, rankMax, List.copyOf(lowest.values()), sketch, candidates));
     }
 
+    long bytes() {
+        return bytesOfLowest
+                + candidates.values().stream().mapToLong(row -> row.length).sum()
+                + (long) sketch.length * Long.BYTES;
+    }
+
     /** How many equally weighted rows the sample is worth scoring as. */
     int size() {
         return rankMax == Long.MAX_VALUE ? (int) Math.min(ROWS_MAX, rows) : lowest.size();

@@ -10,6 +10,8 @@ import dev.weft.cluster.base.Json;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.TwoStepHandle;
 import dev.weft.sql.spi.statement.ResultRows;
+import dev.weft.sql.tables.access.TableGuard;
+import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.drift.Drift;
 import dev.weft.training.encoding.drift.DriftMeter;
 import dev.weft.training.encoding.drift.DriftSums;
@@ -59,6 +61,12 @@ public final class DriftFunction extends ScoringFunction<DriftFunction.Handle> {
         return analysis(Descriptor.descriptor(NAMES, TYPES), new Handle(Json.write(subject), input, Step.WHOLE));
     }
 
+    /** The drift of a few chosen rows tells the source's exact counts. */
+    @Override
+    String use() {
+        return TableGuard.DRIFT;
+    }
+
     @Override
     PageProcessor processor(Subject subject, Handle handle) {
         return new Processor(subject, handle);
@@ -88,7 +96,10 @@ public final class DriftFunction extends ScoringFunction<DriftFunction.Handle> {
                         .reduce(DriftSums.NONE, DriftSums::plus)
                         .plus(partials);
             } else {
-                meter.get().add(input.rows(page));
+                var rows = input.rows(page);
+                try (var _ = RowMemory.reserve(RowMemory.ofLongest(rows.columns(), rows.size()))) {
+                    meter.get().add(rows);
+                }
             }
             return Optional.empty();
         }

@@ -27,6 +27,7 @@ import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.KeyEncoder;
+import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorers;
@@ -202,18 +203,16 @@ public final class EmbeddingsFunction extends TableFunction<EmbeddingsFunction.H
         private Page embed(Page slice) {
             vectors = vectors == null ? scorers.vectorsOf(request.subject()) : vectors;
             Cells cells = input.rows(slice).column(0);
+            List<Cells> bags = request.feature().bag() ? List.of(cells) : List.of();
             int rows = KeyEncoder.rowsToEncodeAtOnce(
-                    request.feature().bag() ? List.of(cells) : List.of(),
-                    IntStream.range(0, slice.getPositionCount()).toArray());
+                    bags, IntStream.range(0, slice.getPositionCount()).toArray());
+            int[] taken = IntStream.range(0, rows).toArray();
             BlockBuilder embeddings = VECTOR.createBlockBuilder(null, rows);
             BlockBuilder passThrough = BIGINT.createFixedSizeBlockBuilder(rows);
-            try (Arena arena = Arena.ofConfined()) {
+            try (var _ = RowMemory.reserve(KeyEncoder.heapBytes(bags, taken));
+                    Arena arena = Arena.ofConfined()) {
                 Matrix found = Matrix.allocate(arena, rows, request.width());
-                vectors.lookUp(
-                        request.slot(),
-                        new KeyEncoder(request.feature())
-                                .encode(cells, IntStream.range(0, rows).toArray(), rows),
-                        found);
+                vectors.lookUp(request.slot(), new KeyEncoder(request.feature()).encode(cells, taken, rows), found);
                 for (int row = 0; row < rows; row++) {
                     if (cells.isNull(row)) {
                         embeddings.appendNull();

@@ -8,6 +8,7 @@ import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounter;
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.model.ModelException;
@@ -131,7 +132,9 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
             if (counter == null) {
                 counter = new RowCounter(scorer.encoding(), columns);
             }
-            counter.add(rows);
+            try (var _ = RowMemory.reserve(RowMemory.ofLongest(rows.columns(), rows.size()))) {
+                counter.add(rows);
+            }
             counts = counts.plus(new RowCounts(0, 0, 0, scorer.rowsOfUnknownKeys(features, rows)));
         }
 

@@ -8,6 +8,7 @@ import com.google.common.base.Suppliers;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Step;
 import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.spi.function.HoldsMemory;
 import dev.weft.sql.spi.function.TwoStepHandle;
 import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.training.scoring.Scorers;
@@ -62,11 +63,15 @@ public final class ImportanceFunction extends ScoringFunction<ImportanceFunction
         return new Processor(subject, handle);
     }
 
-    private final class Processor extends PageProcessor {
+    private final class Processor extends PageProcessor implements HoldsMemory {
+        /** To be scored, the sample is copied and then read into objects. */
+        private static final int SCORED_SAMPLE_FACTOR = 4;
+
         private final long version;
         private final InputColumns input;
         private final Step step;
         private final Supplier<PermutationImportance> importance;
+        private volatile long sampleBytes;
 
         Processor(Subject subject, Handle handle) {
             super(scorers, subject, derivation(subject, handle.input(), handle.step()));
@@ -84,7 +89,13 @@ public final class ImportanceFunction extends ScoringFunction<ImportanceFunction
             } else {
                 importance.get().add(input.rows(page));
             }
+            sampleBytes = importance.get().sampleBytes();
             return Optional.empty();
+        }
+
+        @Override
+        public long retainedBytes() {
+            return step == Step.PARTIAL ? sampleBytes : SCORED_SAMPLE_FACTOR * sampleBytes;
         }
 
         @Override

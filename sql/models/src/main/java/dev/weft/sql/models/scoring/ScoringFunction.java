@@ -154,6 +154,11 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         return input;
     }
 
+    /** The table of the model that the user must be allowed to read. */
+    String use() {
+        return TableGuard.SCORES;
+    }
+
     abstract PageProcessor processor(Subject subject, H handle);
 
     /**
@@ -177,7 +182,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
             Map<String, Argument> arguments,
             ConnectorAccessControl accessControl) {
         return UserErrors.reported(() -> {
-            Subject subject = subjectOf(transaction, arguments, accessControl, TableGuard.SCORES);
+            Subject subject = subjectOf(transaction, arguments, accessControl, use());
             TableArgument argument = (TableArgument) arguments.get(INPUT);
             Supplier<TrainingRecipe> recipe = () ->
                     Versions.recipeOf(StatementScope.of(transaction).snapshot(), subject.model(), subject.version());

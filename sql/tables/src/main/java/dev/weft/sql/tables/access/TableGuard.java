@@ -42,6 +42,9 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     /** A pretend table of a model. A function asks to read it in order to check the right to score with the model. */
     public static final String SCORES = "$scores";
 
+    /** A pretend table of a model, which stands for the right to compare rows with the stored counts of its source. */
+    public static final String DRIFT = "$drift";
+
     /** A pretend table of a model, which stands for the right to list its batches. */
     public static final String BATCHES = "$batches";
 
@@ -72,8 +75,11 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         }
         Permissions permissions = permissions(context);
         Securable object = objectOf(permissions, table);
-        if (object instanceof Securable.Model && table.getTableName().equals(SCORES)) {
+        if (object instanceof Securable.Model && Set.of(SCORES, DRIFT).contains(table.getTableName())) {
             require(permissions.may(SCORE, object), "score with " + object);
+            require(
+                    table.getTableName().equals(SCORES) || seesSource(permissions, table),
+                    "measure drift from " + object + " without the right to read its source");
             return;
         }
         require(permissions.may(SELECT, object), "select from " + object);

@@ -4,6 +4,7 @@ import dev.weft.sql.tables.parquet.VectorHash;
 import dev.weft.tensor.SplitMix;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.RowHashes;
+import dev.weft.training.encoding.RowMemory;
 import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import io.trino.spi.block.ArrayBlock;
@@ -13,6 +14,7 @@ import io.trino.spi.block.IntArrayBlock;
 import io.trino.spi.block.LongArrayBlock;
 import io.trino.spi.block.SqlMap;
 import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.FixedWidthType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.Type;
 import java.util.Arrays;
@@ -67,6 +69,31 @@ final class BlockCells implements Cells {
     @Override
     public int length(int row) {
         return offset(row, 1) - offset(row, 0);
+    }
+
+    @Override
+    public long heapBytes(int row) {
+        if (hasFixedSize() || block.isNull(row)) {
+            return 0;
+        }
+        int elements = switch (type) {
+            case ArrayType _ -> length(row);
+            case MapType map -> map.getObject(block, row).getSize();
+            default -> 0;
+        };
+        return RowMemory.bytesFor(
+                block.getUnderlyingValueBlock().getRegionSizeInBytes(block.getUnderlyingValuePosition(row), 1),
+                elements);
+    }
+
+    /** No row has more {@link #heapBytes} than this, which is found without a look at the rows. An element takes at least a byte. */
+    long heapBytesBound() {
+        long bytes = hasFixedSize() ? 0 : block.getUnderlyingValueBlock().getSizeInBytes();
+        return RowMemory.bytesFor(bytes, type instanceof ArrayType || type instanceof MapType ? bytes : 0);
+    }
+
+    private boolean hasFixedSize() {
+        return type instanceof FixedWidthType;
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.weft.sql.tables.parquet.read.VectorStubs;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
@@ -73,7 +74,22 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
                             ? new StubCells(block, fetchers.get(column))
                             : new BlockCells(types.get(column), block));
         }
+        requireFit(cells, page.getPositionCount());
         return new RowPage(page.getPositionCount(), cells);
+    }
+
+    private static void requireFit(List<Cells> columns, int rows) {
+        List<Cells> ofAnySize = new ArrayList<>();
+        long bound = 0;
+        for (Cells column : columns) {
+            if (column instanceof BlockCells cells && cells.heapBytesBound() > 0) {
+                ofAnySize.add(cells);
+                bound += cells.heapBytesBound();
+            }
+        }
+        if (!RowMemory.fits(bound)) {
+            RowMemory.requireFits(RowMemory.ofLongest(ofAnySize, rows));
+        }
     }
 
     private static Kind kindOf(Type type) {

@@ -1,0 +1,22 @@
+package dev.weft.training.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.base.Heap;
+import org.junit.jupiter.api.Test;
+
+final class RowMemoryTest {
+    @Test
+    void longRowsTakeTurnsAndShortOnesNeverWait() throws InterruptedException {
+        Thread second = new Thread(() -> RowMemory.reserve(Heap.BYTES / 6).close());
+        try (var _ = RowMemory.reserve(Heap.BYTES / 6)) {
+            second.start();
+            while (second.isAlive() && second.getState() != Thread.State.WAITING) {
+                Thread.onSpinWait();
+            }
+            RowMemory.reserve(1000).close();
+            assertThat(second.isAlive()).isTrue();
+        }
+        second.join();
+    }
+}
