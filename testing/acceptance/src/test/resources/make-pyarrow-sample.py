@@ -19,3 +19,6 @@ table = pa.table({
     "place": [{"x": 1, "y": "north"}, {"x": None, "y": None}, None],
 })
 pq.write_table(table, "pyarrow-sample.parquet", row_group_size=2, store_schema=False)
+
+twice = pa.array([[(1, 10), (2, 20), (1, 30)]], pa.map_(pa.int32(), pa.int32()))
+pq.write_table(pa.table({"m": twice}), "pyarrow-key-twice.parquet")

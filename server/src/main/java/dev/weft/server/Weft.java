@@ -13,6 +13,7 @@ import dev.weft.server.backup.RestoreCommand;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.LocalPaths;
+import dev.weft.server.cli.LocaleText;
 import dev.weft.server.demo.DemoCommand;
 import dev.weft.server.load.LoadCommand;
 import dev.weft.server.local.LocalCommand;
@@ -60,6 +61,14 @@ public final class Weft {
     public static void main(String[] arguments) {
         // A node's logging takes over System.err, and its last words must still reach the terminal.
         PrintStream err = System.err;
+        for (int index = 0; index < arguments.length; index++) {
+            if (LocaleText.isMangled(arguments[index])) {
+                err.println(
+                        "weft: some of argument " + (index + 1)
+                                + " could not be read as text; give it in the locale's encoding, or put a statement in a file, as UTF-8");
+                System.exit(CommandLine.ExitCode.SOFTWARE);
+            }
+        }
         var commandLine = new CommandLine(new Weft());
         commandsFor(arguments).forEach(commandLine::addSubcommand);
         commandLine

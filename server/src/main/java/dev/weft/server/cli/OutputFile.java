@@ -13,6 +13,8 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -25,6 +27,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -37,6 +40,7 @@ public final class OutputFile {
     /** These names stand for a file that the caller has opened, and which must not be replaced. */
     private static final Pattern OPEN_FILE = Pattern.compile("/dev/std(out|err)|/(dev|proc/\\w+)/fd/\\d+");
 
+    private static final String DRAFT_ENDING = ".partial";
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rw-------");
 
     /** Writes what it gets from a gateway. */
@@ -51,8 +55,7 @@ public final class OutputFile {
     public OutputFile(Path name) throws IOException {
         target = behindLinks(name);
         // Two commands must not write into each other's draft.
-        draft = target.resolveSibling(
-                target.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        draft = target.resolveSibling(draftPrefix() + ProcessHandle.current().pid() + DRAFT_ENDING);
         stream = isOpenFile(target) || Files.exists(target) && !Files.isRegularFile(target);
     }
 
@@ -112,10 +115,32 @@ public final class OutputFile {
         return OPEN_FILE.matcher(path.normalize().toString()).matches();
     }
 
+    /** The dot hides a draft from whatever reads its folder as a table. */
+    private String draftPrefix() {
+        return "." + target.getFileName() + ".";
+    }
+
+    /** A command that is killed leaves its draft, which nobody sees. The next that writes the same file removes it. */
+    private void removeAbandonedDrafts() {
+        Pattern drafts = Pattern.compile(Pattern.quote(draftPrefix()) + "(\\d{1,9})" + Pattern.quote(DRAFT_ENDING));
+        try (DirectoryStream<Path> folder = Files.newDirectoryStream(draft.getParent())) {
+            for (Path file : folder) {
+                Matcher name = drafts.matcher(file.getFileName().toString());
+                if (name.matches()
+                        && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        } catch (IOException | DirectoryIteratorException _) {
+            // One may be allowed to write in a folder, but not to list it or to remove others' files.
+        }
+    }
+
     /** Makes a new file, whatever someone has put under its name, that is at no moment open to more users than the target. */
     private OutputStream createDraft() throws IOException {
         draft.toFile().deleteOnExit();
         Files.deleteIfExists(draft);
+        removeAbandonedDrafts();
         if (!Files.exists(target)) {
             return Files.newOutputStream(draft, CREATE_NEW);
         }

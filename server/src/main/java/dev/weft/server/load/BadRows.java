@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 
 /** The file that takes the records which a load leaves out. */
 final class BadRows {
+    static final String ENDING = ".bad-rows.jsonl";
+
     private BadRows() {}
 
     /** Writes the bad rows to a file before the others are loaded, so that no row is ever in neither place. */

@@ -3,6 +3,7 @@ package dev.weft.server.load;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.LocaleText;
 import dev.weft.sql.io.load.FolderNames;
 import dev.weft.sql.io.load.TableFormats;
 import dev.weft.sql.io.load.text.FolderColumns;
@@ -12,12 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +35,7 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
     static final Path STANDARD_INPUT = Path.of("/dev/null/standard-input");
 
     private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
+    private static final Pattern BAD_ROWS = Pattern.compile(".*" + Pattern.quote(BadRows.ENDING) + "(\\.\\d+)?");
 
     /** The files that the arguments name. Of a folder, these are all below it but the empty ones and those hidden by a leading _ or dot. */
     static List<InputFile> find(List<Path> arguments, boolean withPartitions) throws IOException {
@@ -53,6 +58,7 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
                 files.add(new InputFile(path.toString(), path, partition(withPartitions ? folders : List.of())));
             }
         }
+        checkEachIsThereOnce(files);
         InputFile first = files.getFirst();
         for (InputFile file : files) {
             if (!List.copyOf(file.partition.keySet()).equals(List.copyOf(first.partition.keySet()))) {
@@ -69,15 +75,42 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
                 List.copyOf(partition.keySet()), Set.copyOf(Sets.filter(partition.keySet(), own::contains)));
     }
 
+    /** The number of its bytes, or 0 if it is a stream. */
+    long size() throws IOException {
+        return Files.isRegularFile(path) ? Files.size(path) : 0;
+    }
+
+    /** A link, or a file that is named beside its folder, would give its rows twice. */
+    private static void checkEachIsThereOnce(List<InputFile> files) throws IOException {
+        record Source(Path file, Map<String, String> partition) {}
+        Map<Source, InputFile> seen = new HashMap<>();
+        for (InputFile file : files) {
+            if (files.size() > 1 && file.size() > 0) {
+                InputFile same = seen.put(new Source(file.path.toRealPath(), file.partition), file);
+                if (same != null) {
+                    throw new CommandException(same.name + " and " + file.name
+                            + " are one file, whose rows would be loaded twice; name each file once");
+                }
+            }
+        }
+    }
+
     private static List<Path> expand(Path argument) throws IOException {
         if (!Files.readAttributes(argument, BasicFileAttributes.class).isDirectory()) {
             return List.of(argument);
         }
         try (Stream<Path> below = Files.walk(argument, FileVisitOption.FOLLOW_LINKS)) {
-            List<Path> files = below.filter(path -> !Files.isDirectory(path) && !isHidden(argument.relativize(path)))
-                    .filter(path -> !Files.exists(path) || path.toFile().length() > 0)
-                    .sorted()
-                    .toList();
+            List<Path> files = new ArrayList<>();
+            for (Path path : below.sorted().toList()) {
+                if (Files.isDirectory(path) || isHidden(argument.relativize(path)) || Files.size(path) == 0) {
+                    continue;
+                }
+                if (BAD_ROWS.matcher(path.toString()).matches()) {
+                    throw new CommandException(
+                            path + " holds the rows that a load has set aside; move it out of the folder");
+                }
+                files.add(path);
+            }
             if (files.isEmpty()) {
                 throw new CommandException(argument + " holds no files to load");
             }
@@ -115,6 +148,10 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
     }
 
     private static String unescaped(String text, Path folder) {
+        if (LocaleText.isMangled(text)) {
+            throw new CommandException(
+                    "the name of " + folder + " could not be read as text; rename it, or add --no-partitions");
+        }
         return FolderNames.unescaped(text)
                 .orElseThrow(() -> new CommandException(
                         "the escapes in the name of " + folder + " are not UTF-8; rename it, or add --no-partitions"));

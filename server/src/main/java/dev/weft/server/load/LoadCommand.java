@@ -61,7 +61,7 @@ public final class LoadCommand implements Callable<Integer> {
         server.once(
                         gateway -> load(gateway, files),
                         () -> committing
-                                ? "All rows or none were loaded: look at the table before trying again"
+                                ? "All rows or none were loaded: send SETTLE WRITES and look at the table before trying again"
                                 : "Nothing was loaded")
                 .forEach(System.out::println);
         return 0;
@@ -69,8 +69,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     /** Returns the lines of the report. */
     private List<String> load(Gateway gateway, List<InputFile> files) throws IOException, SQLException {
-        double totalBytes =
-                files.stream().mapToLong(file -> file.path().toFile().length()).sum();
+        double totalBytes = bytesOf(files);
         try (Connection connection = gateway.connect();
                 var bar = new ProgressBar();
                 var upload = new UploadClient(gateway)) {
@@ -103,6 +102,14 @@ public final class LoadCommand implements Callable<Integer> {
             report.addAll(rows.notes());
             return report;
         }
+    }
+
+    private static long bytesOf(List<InputFile> files) throws IOException {
+        long bytes = 0;
+        for (InputFile file : files) {
+            bytes += file.size();
+        }
+        return bytes;
     }
 
     /** The types that were chosen. The load has succeeded by now, so a failure here must not say otherwise. */

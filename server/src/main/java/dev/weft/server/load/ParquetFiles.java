@@ -16,12 +16,13 @@ import dev.weft.sql.io.load.text.DateOrder;
 import dev.weft.sql.io.load.text.FolderColumns;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 
 /** Parquet files with the same columns. They are uploaded as they are. */
 final class ParquetFiles implements InputFiles {
@@ -97,13 +98,10 @@ final class ParquetFiles implements InputFiles {
     }
 
     private static void add(InputFile file, CommonColumns common) {
-        try (var input = new RandomAccessFile(file.path().toFile(), "r")) {
-            ForeignParquet.Bytes bytes = (position, into) -> {
-                input.seek(position);
-                input.readFully(into.array(), into.position(), into.remaining());
-            };
+        try (var input = FileChannel.open(file.path())) {
+            ForeignParquet.Bytes bytes = (position, into) -> IOUtils.readFully(input.position(position), into);
             try {
-                common.add(file.name(), new ForeignParquet(file.name(), input.length(), bytes));
+                ForeignParquet.with(file.name(), input.size(), bytes, parquet -> common.add(file.name(), parquet));
             } catch (IOException | RuntimeException e) {
                 throw new CommandException(file.name() + ": " + Refusal.explain(e), e);
             }

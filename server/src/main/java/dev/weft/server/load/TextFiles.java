@@ -123,7 +123,7 @@ final class TextFiles implements InputFiles {
         survey.ifPresent(seen -> notes.addAll(seen.notes()));
         folders().names().forEach(name -> types.computeIfAbsent(name, _ -> target.folderType(name, files)));
         if (options.badRowsMax > 0) {
-            Path file = Objects.requireNonNullElse(options.badRowsFile, Path.of(target.table() + ".bad-rows.jsonl"));
+            Path file = Objects.requireNonNullElse(options.badRowsFile, Path.of(target.table() + BadRows.ENDING));
             BadRows.setAside(
                     table(TextPass.Result.BAD_ROWS, upload, types), options.badRowsMax, file, statements, notes);
         }

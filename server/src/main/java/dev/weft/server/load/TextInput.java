@@ -11,7 +11,6 @@ import com.google.common.io.CountingInputStream;
 import dev.weft.server.cli.CommandException;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -56,9 +55,7 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
     /** @param encoding null unless the user has named one */
     static TextInput open(InputFile file, Charset encoding) throws IOException {
         var raw = new CountingInputStream(
-                file.path().equals(InputFile.STANDARD_INPUT)
-                        ? System.in
-                        : new FileInputStream(file.path().toFile()));
+                file.path().equals(InputFile.STANDARD_INPUT) ? System.in : Files.newInputStream(file.path()));
         try {
             BufferedInputStream text = buffered(decoded(buffered(decompressed(buffered(raw))), encoding));
             byte[] mark = BYTE_ORDER_MARK.getBytes(UTF_8);

@@ -20,9 +20,6 @@ import picocli.CommandLine.Option;
 public final class SqlCommand implements Callable<Integer> {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-    /** What the JVM puts in place of an argument's bytes that mean nothing in the locale. */
-    private static final String UNDECODED = "\uFFFD";
-
     static final class Script {
         @Option(
                 names = {"-e", "--execute"},
@@ -48,9 +45,7 @@ public final class SqlCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
-        if (script.text != null && script.text.contains(UNDECODED)) {
-            throw new CommandException("some of the statement could not be read as text; put it in a file, as UTF-8");
-        }
+
         try (var session = new ShellSession(server.gateway(), format)) {
             if (script.text != null) {
                 return session.run(script.text, "") ? 0 : 1;

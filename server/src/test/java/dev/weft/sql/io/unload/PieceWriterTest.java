@@ -1,5 +1,6 @@
 package dev.weft.sql.io.unload;
 
+import static io.trino.spi.type.BooleanType.BOOLEAN;
 import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.TypeUtils.writeNativeValue;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -10,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.sql.io.load.Uploads;
 import dev.weft.sql.io.load.text.CsvCutter;
 import dev.weft.sql.io.load.text.CsvDialect;
+import dev.weft.sql.io.load.text.JsonRows;
 import dev.weft.sql.io.load.text.LineCutter;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -18,7 +20,9 @@ import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.Type;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,6 +62,27 @@ final class PieceWriterTest {
     @Test
     void parquetTakesSuchAValue() throws IOException {
         assertThat(write(FileFormat.PARQUET, JSON, HUGE_JSON).toStringAscii()).endsWith("PAR1");
+    }
+
+    @Test
+    void aRowOfParquetIsRefusedOnceItIsTooLargeToLoad() {
+        assertThatThrownBy(() -> write(
+                        FileFormat.PARQUET,
+                        new ArrayType(BOOLEAN),
+                        RunLengthEncodedBlock.create(BOOLEAN, true, 12_000_000)))
+                .hasMessageContaining("a load would refuse the file");
+    }
+
+    @Test
+    void namesThatALoadWouldRefuseAreRefused() {
+        List<String> many = IntStream.rangeClosed(0, JsonRows.KEYS_MAX)
+                .mapToObj(column -> "c" + column)
+                .toList();
+        assertThatThrownBy(
+                        () -> FileTypes.checkColumns(FileFormat.JSONL, many, Collections.nCopies(many.size(), INTEGER)))
+                .hasMessageContaining("at most 2000 keys");
+        assertThatThrownBy(() -> FileTypes.checkColumns(FileFormat.CSV, List.of("a", " a"), List.of(INTEGER, INTEGER)))
+                .hasMessageContaining("a name of its own");
     }
 
     private static Slice write(FileFormat format, Type type, Object value) throws IOException {

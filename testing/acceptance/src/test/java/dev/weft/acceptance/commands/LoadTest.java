@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import dev.weft.acceptance.lake.DamagedParquet;
 import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.ByteArrayOutputStream;
@@ -390,10 +391,55 @@ final class LoadTest {
     }
 
     @Test
+    void aNameThatIsNoTextLosesNoFile() {
+        inShell("mkdir d; printf 'id\\n1\\n' > d/a.csv; printf 'id\\n2\\n' > d/$'M\\xfc.csv'; \"$@\" loading.latin d")
+                .orThrow();
+        assertThat(sql.column("TABLE latin")).containsExactlyInAnyOrder(1L, 2L);
+        assertThat(inShell("mkdir -p e/$'city=Z\\xfc'; cp d/a.csv e/city*; \"$@\" loading.latin_city e")
+                        .messages())
+                .contains("could not be read as text; rename it");
+    }
+
+    @Test
+    void aLocaleThatIsNotInstalledManglesNoName() {
+        inShell("mkdir -p d/city=Oslo d/$'city=Z\\xc3\\xbc'; for c in d/*; do printf 'id\\n1\\n' > $c/a.csv; done;"
+                        + " env LC_ALL= LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8 \"$@\" loading.cities d")
+                .orThrow();
+        assertThat(sql.column("SELECT city FROM cities")).containsExactlyInAnyOrder("Oslo", "Zü");
+    }
+
+    @Test
+    void pipesWithNamesAreLoaded() {
+        inShell("\"$@\" loading.piped <(echo n; seq 300000) <(echo n; seq 5)").orThrow();
+        assertThat(sql.longValue("SELECT count(*) FROM piped")).isEqualTo(300_005);
+    }
+
+    @Test
+    void aFolderGivesNoFileTwiceAndNoBadRows() throws IOException {
+        Path link = Files.createSymbolicLink(dir.resolve("latest.csv"), write("monday.csv", "n\n1\n"));
+        assertThat(load("once", dir).messages()).contains("are one file");
+        Files.delete(link);
+        write("once.bad-rows.jsonl", "{\"line\": 2}");
+        assertThat(load("once", dir).messages()).contains("the rows that a load has set aside");
+    }
+
+    @Test
     void sqlCannotNameAFile() {
         assertThatThrownBy(() ->
                         sql.run("SELECT * FROM TABLE(read_text_upload('/etc/passwd', '{}', DESCRIPTOR(a varchar)))"))
                 .hasMessageContaining("no such upload");
+    }
+
+    /** Runs a script in the test's folder. Its arguments are a load that lacks its table and files. */
+    private Command inShell(String script) {
+        return Command.run(
+                "bash",
+                "-c",
+                "cd \"$0\"; " + script,
+                dir.toString(),
+                Distribution.launcher().toString(),
+                "load",
+                "--server=" + LocalCluster.shared().server(0));
     }
 
     private Path manyRows(String lastRecord) throws IOException {

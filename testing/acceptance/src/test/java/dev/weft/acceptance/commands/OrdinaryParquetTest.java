@@ -88,8 +88,44 @@ final class OrdinaryParquetTest {
         hasRows("days", "SELECT CAST(d AS varchar) FROM $", "0001-01-01", "1582-10-04", "1582-10-15");
         assertThat(sql.rows("SELECT 1 FROM ordinary.main.days WHERE d = DATE '1582-10-04'"))
                 .hasSize(1);
+        write("leap/1", "SELECT DATE '1970-01-01' - 171596 d", OLD_SPARK);
+        hasRows("leap", "SELECT CAST(d AS varchar) FROM $", "1500-03-01");
         write("times/1", "SELECT TIMESTAMPTZ '1800-01-01 00:00:00Z' t", OLD_SPARK);
         isRefused("times", "before 1900 in Spark's old calendar");
+    }
+
+    @Test
+    void aNamedIndexThatPandasOnlyNotesIsNotDropped() throws IOException, SQLException {
+        String note = """
+        , KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": %s, "start": 101, "stop": 104, "step": 2}]}'}""";
+        write("indexed/1", "SELECT unnest(['a', 'b']) v", note.formatted("\"Id\""));
+        isRefused("indexed", "its index id only as a note");
+        write("numbered/1", "SELECT unnest(['a', 'b']) v", note.formatted("null"));
+        write("numbered/2", "SELECT unnest(['c', 'd']) v", note.formatted("\"v\""));
+        hasRows("numbered", "TABLE $", "a", "b", "c", "d");
+    }
+
+    @Test
+    void aMapWithAKeyTwiceIsRefused() throws IOException {
+        copy("pyarrow-key-twice.parquet", "twice");
+        isRefused("twice", "column m has a map with the same key twice");
+    }
+
+    @Test
+    void anOldListOfListsLosesNoValues() throws IOException {
+        copy("old-list-of-lists.parquet", "lists");
+        isRefused("lists", "column a is nested in an old or irregular form");
+    }
+
+    /** The footer names each column again in each row group. */
+    @Test
+    void aFooterOfManyMegabytesIsRead() throws IOException, SQLException {
+        write(
+                "footed/1",
+                "SELECT i, 0 %s FROM range(2048 * 170) t(i)".formatted("n".repeat(100_000)),
+                ", ROW_GROUP_SIZE 2048");
+        assertThat(Files.size(dir.resolve("footed/1.parquet"))).isGreaterThan(17_000_000);
+        hasRows("footed", "SELECT format('%s %s', count(*), count(DISTINCT i)) FROM $", "348160 348160");
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,45 @@ final class UnloadTest {
     }
 
     @Test
+    void anUnloadChangesNothing() {
+        sql.execute("CREATE TABLE balances AS SELECT 100 balance");
+        for (String statement : List.of(
+                "UPDATE unloading.balances SET balance = 101",
+                "EXPLAIN ANALYZE INSERT INTO unloading.balances VALUES 1",
+                "EXECUTE IMMEDIATE 'DELETE FROM unloading.balances'",
+                "DROP TABLE unloading.balances",
+                "TRAIN MODEL absent FOR 1 ITERATIONS",
+                "DROP MODEL IF EXISTS absent")) {
+            assertThat(unload("--query=" + statement, "count.csv").messages())
+                    .as(statement)
+                    .contains("an unload only reads");
+        }
+        assertThat(sql.column("TABLE balances")).containsExactly(100);
+        unload("--query=SHOW MODELS", "models.csv").orThrow();
+    }
+
+    @Test
+    void theDraftOfAKilledUnloadIsHiddenUntilTheNextRemovesIt() {
+        unloadInShell("\"$1\" \"$2\" \"$3\" '--query=SELECT * FROM TABLE(sequence(1, 1000000000))' rows.csv &"
+                + " until [ -n \"$(ls -A)\" ]; do kill -0 $! || exit 1; done; kill -9 $!; wait $!; true");
+        assertThat(dir.toFile().list()).singleElement().asString().startsWith(".rows.csv.");
+        unload("--query=SELECT 1 x", "rows.csv").orThrow();
+        assertThat(dir.toFile().list()).containsExactly("rows.csv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TIMESTAMP '2262-04-11 23:47:16.85477581'",
+                "ARRAY[TIMESTAMP '2262-04-11 23:47:16.854776000 UTC']",
+                "TIMESTAMP '0001-01-01 00:00:00.000000000'"
+            })
+    void parquetRefusesATimeBeyondItsNanoseconds(String time) {
+        assertThat(unload("--query=SELECT " + time + " valid_to", "far.parquet").messages())
+                .contains("column valid_to has a time outside", "precision of 6");
+    }
+
+    @Test
     void whatCouldNotBeReadBackIsRefused() {
         assertThat(unload("--query=SELECT JSON 'null' j", "null.jsonl").messages())
                 .contains("would be read back as NULL");
@@ -240,7 +280,7 @@ final class UnloadTest {
     @Test
     void aLinkThatIsPlantedUnderTheNameOfTheDraftIsNotWrittenThrough() throws IOException {
         Path victim = Files.writeString(dir.resolve("victim"), "the only copy");
-        unloadInShell("ln -s victim rows.csv.$$.partial; exec \"$@\" rows.csv");
+        unloadInShell("ln -s victim .rows.csv.$$.partial; exec \"$@\" rows.csv");
         assertThat(victim).hasContent("the only copy");
         assertThat(dir.resolve("rows.csv")).hasContent("x\n1\n");
     }

@@ -68,7 +68,7 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
 
     public record Common(String name, Type type) {}
 
-    private record RowGroup(StagedFile file, int index) {}
+    private record RowGroup(StagedFile file, ForeignParquet.Group group) {}
 
     ReadParquet(Store store, Uploads uploads) {
         super(
@@ -93,10 +93,7 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
         List<StagedFile> files = uploads.files(upload, session.getUser());
         var all = new CommonColumns();
         for (StagedFile file : files) {
-            blaming(file, () -> {
-                all.add(file.name(), file.openParquet(store));
-                return all;
-            });
+            blaming(file, () -> file.withParquet(store, parquet -> all.add(file.name(), parquet)));
         }
         List<Map.Entry<String, FileType>> own = List.copyOf(all.types().entrySet());
         List<Descriptor.Field> wanted = columns(arguments);
@@ -138,13 +135,9 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
     protected List<WorkUnit> parts(StatementScope scope, Handle handle) {
         List<WorkUnit> parts = new ArrayList<>();
         for (StagedFile file : uploads.files(handle.upload(), handle.user())) {
-            List<ForeignParquet.Extent> groups =
-                    blaming(file, () -> file.openParquet(store).rowGroups());
-            for (int index = 0; index < groups.size(); index++) {
-                ForeignParquet.Extent group = groups.get(index);
-                StagedFile needed = file.keeping(piece -> piece.end() > group.start() && piece.start() < group.end()
-                        || piece.end() > file.size() - ForeignParquet.FOOTER_BYTES_MAX);
-                parts.add(partNear(needed.pieces().getFirst().ref(), new RowGroup(needed, index)));
+            for (ForeignParquet.Group group : blaming(file, () -> file.withParquet(store, ForeignParquet::rowGroups))) {
+                StagedFile needed = file.keeping(piece -> group.needs(piece.start(), piece.end()));
+                parts.add(partNear(needed.pieces().getFirst().ref(), new RowGroup(needed, group)));
             }
         }
         return parts;
@@ -153,22 +146,23 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
     @Override
     PartReader.Reading read(Handle handle, String payload) {
         RowGroup part = Json.read(payload, RowGroup.class);
-        return blaming(part.file(), () -> {
-            ForeignParquet parquet = part.file().openParquet(store);
-            Map<String, FileType> own = parquet.columns();
-            SequencedMap<String, FileType.Reading> readings = new LinkedHashMap<>();
-            for (Common column : handle.common()) {
-                readings.put(
-                        column.name(),
-                        own.get(column.name())
-                                .readAs(column.name(), column.type())
-                                .orElseThrow());
-            }
-            ForeignParquet.Inspected group =
-                    parquet.inspect(part.index(), Maps.transformValues(readings, FileType.Reading::stored));
-            return new PartReader.Reading(
-                    group.bytes(), () -> open(handle, part.file(), group, List.copyOf(readings.values())));
-        });
+        return blaming(
+                part.file(),
+                () -> part.file().withRowGroup(store, part.group(), parquet -> {
+                    Map<String, FileType> own = parquet.columns();
+                    SequencedMap<String, FileType.Reading> readings = new LinkedHashMap<>();
+                    for (Common column : handle.common()) {
+                        readings.put(
+                                column.name(),
+                                own.get(column.name())
+                                        .readAs(column.name(), column.type())
+                                        .orElseThrow());
+                    }
+                    ForeignParquet.Inspected group =
+                            parquet.inspect(Maps.transformValues(readings, FileType.Reading::stored));
+                    return new PartReader.Reading(
+                            group.bytes(), () -> open(handle, part.file(), group, List.copyOf(readings.values())));
+                }));
     }
 
     private static Supplier<Page> open(

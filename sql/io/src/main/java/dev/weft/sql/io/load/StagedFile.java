@@ -30,8 +30,12 @@ record StagedFile(String name, List<String> partition, List<Piece> pieces) {
         return pieces.getLast().end();
     }
 
-    ForeignParquet openParquet(Store store) throws IOException {
-        return new ForeignParquet(name, size(), (position, into) -> read(store, position, into));
+    <T> T withParquet(Store store, ForeignParquet.Work<T> work) throws IOException {
+        return ForeignParquet.with(name, size(), (position, into) -> read(store, position, into), work);
+    }
+
+    <T> T withRowGroup(Store store, ForeignParquet.Group group, ForeignParquet.Work<T> work) throws IOException {
+        return ForeignParquet.withGroup(name, size(), (position, into) -> read(store, position, into), group, work);
     }
 
     private void read(Store store, long position, ByteBuffer into) throws IOException {

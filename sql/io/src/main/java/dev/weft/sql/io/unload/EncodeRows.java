@@ -67,7 +67,7 @@ public final class EncodeRows extends TableFunction<EncodeRows.Handle> {
         List<String> names = input.getFields().stream()
                 .map(field -> field.getName().orElse(""))
                 .toList();
-        FileTypes.checkColumns(names, input.getFieldTypes());
+        FileTypes.checkColumns(format, names, input.getFieldTypes());
         if (format == FileFormat.PARQUET) {
             input.getFieldTypes().forEach(ParquetValues::typeFor);
         }

@@ -3,6 +3,7 @@ package dev.weft.sql.io.unload;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.JsonRows;
 import io.trino.spi.TrinoException;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
@@ -45,8 +46,17 @@ final class FileTypes {
 
     private FileTypes() {}
 
-    static void checkColumns(List<String> names, List<Type> types) {
-        if (names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count() < names.size()) {
+    static void checkColumns(FileFormat format, List<String> names, List<Type> types) {
+        if (format == FileFormat.JSONL && names.size() > JsonRows.KEYS_MAX) {
+            throw refusal("a load takes at most " + JsonRows.KEYS_MAX
+                    + " keys from JSON; unload these columns to CSV or Parquet");
+        }
+        if (names.stream()
+                        .filter(name -> !name.isBlank())
+                        .map(name -> name.strip().toLowerCase(Locale.ROOT))
+                        .distinct()
+                        .count()
+                < names.size()) {
             throw refusal("the query must return columns, each with a name of its own");
         }
         types.forEach(FileTypes::check);

@@ -1,5 +1,7 @@
 package dev.weft.sql.io.unload;
 
+import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.Refusal;
 import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
 import io.trino.parquet.writer.ParquetWriter;
@@ -7,6 +9,7 @@ import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.type.Type;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,13 +27,14 @@ final class ParquetPiece implements PieceWriter {
     private final DynamicSliceOutput file = new DynamicSliceOutput(0);
     private final List<String> names;
     private final List<ParquetValues> columns;
+    private final List<Type> written;
     private final ParquetWriter writer;
 
     ParquetPiece(List<String> names, List<Type> types) {
         this.names = names;
         columns = types.stream().map(ParquetValues::new).toList();
-        writer = ParquetOutput.open(
-                file, names, columns.stream().map(ParquetValues::type).toList());
+        written = columns.stream().map(ParquetValues::type).toList();
+        writer = ParquetOutput.open(file, names, written);
     }
 
     /** A page may repeat one large value in all its rows, so it is taken about a megabyte at a time. */
@@ -42,7 +46,9 @@ final class ParquetPiece implements PieceWriter {
         Arrays.setAll(
                 blocks,
                 column -> columns.get(column).convert(page.getBlock(column).getRegion(from, rows)));
-        writer.write(new Page(rows, blocks));
+        var converted = new Page(rows, blocks);
+        NanosecondRange.check(names, written, converted);
+        writer.write(converted);
         return from + rows;
     }
 
@@ -59,7 +65,24 @@ final class ParquetPiece implements PieceWriter {
     @Override
     public Slice finish() throws IOException {
         writer.close();
+        checkIsLoadable(file.slice());
         return file.slice();
+    }
+
+    /** Asks the load's own checks, so that the two cannot differ about a limit. */
+    private static void checkIsLoadable(Slice piece) throws InterruptedIOException {
+        ForeignParquet.Bytes bytes = (at, into) -> into.put(piece.toByteBuffer(Math.toIntExact(at), into.remaining()));
+        try {
+            for (ForeignParquet.Group group :
+                    ForeignParquet.with("", piece.length(), bytes, ForeignParquet::rowGroups)) {
+                ForeignParquet.withGroup("", piece.length(), bytes, group, ForeignParquet::inspect);
+            }
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException | Refusal e) {
+            throw FileTypes.refusal("a load would refuse the file (" + Refusal.explain(e)
+                    + "); unload fewer or smaller columns with a --query");
+        }
     }
 
     @Override

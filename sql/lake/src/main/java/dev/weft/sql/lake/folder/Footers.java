@@ -9,26 +9,26 @@ import io.trino.filesystem.TrinoInput;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
+import java.util.Map;
 
 /** Opens a catalog's Parquet files for Weft's own checks. */
 public final class Footers {
-    /** Some work with a file whose footer has been read. */
-    public interface Work<T> {
-        T run(ForeignParquet file) throws IOException;
-    }
+
+    /** Lifts a connector's fixed limit, since {@link #with} bounds a footer by the heap. */
+    public static final Map<String, String> ANY_LENGTH = Map.of("parquet.max-footer-read-size", "128MB");
 
     private Footers() {}
 
-    public static <T> T with(LakeFolder folder, Location file, long length, Work<T> work) {
+    public static <T> T with(LakeFolder folder, Location file, long length, ForeignParquet.Work<T> work) {
         return with(folder.files(), file, length, work);
     }
 
-    public static <T> T with(TrinoFileSystem files, Location file, long length, Work<T> work) {
+    public static <T> T with(TrinoFileSystem files, Location file, long length, ForeignParquet.Work<T> work) {
         return LakeFolder.reach(file, () -> {
             try (TrinoInput input = files.newInputFile(file, length).newInput()) {
                 ForeignParquet.Bytes bytes =
                         (position, into) -> input.readFully(position, into.array(), into.position(), into.remaining());
-                return work.run(new ForeignParquet(file.fileName(), length, bytes));
+                return ForeignParquet.besideConnector(file.fileName(), length, bytes, work);
             } catch (TooLargeException e) {
                 throw new TrinoException(
                         StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,

@@ -34,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -57,9 +56,10 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
         List<HiveColumnHandle> read =
                 columns.stream().map(HiveColumnHandle.class::cast).toList();
         Location location = Location.of(part.getPath());
-        Supplier<ConnectorPageSource> checked = Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
+        // Hive parses the whole footer as it opens a file, so that is done while there is room for it.
+        return Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
             if (!file.hasRows()) {
-                return EmptyPageSource::new;
+                return new EmptyPageSource();
             }
             var converted = new ConvertedColumns(read, readings(location, file, (HiveTableHandle) table, read));
             List<HiveColumnHandle> stored = converted.stored();
@@ -77,14 +77,13 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                     part.getStart(),
                     part.getStart() + part.getLength(),
                     start -> RowGroups.isSkipped(open.apply(1, rowGroupAt(start, part))));
-            return () -> CheckedValues.of(
+            return CheckedValues.of(
                     part.getPath(),
                     read.stream()
                             .map(column -> new ColumnMetadata(column.getName(), column.getType()))
                             .toList(),
                     converted.over(open.apply(batchRows, part)));
         });
-        return checked.get();
     }
 
     /** Refuses a file with a column of another kind than the table's, and returns how to convert those that are read. */

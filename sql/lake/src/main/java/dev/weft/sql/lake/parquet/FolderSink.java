@@ -1,5 +1,6 @@
 package dev.weft.sql.lake.parquet;
 
+import dev.weft.sql.io.unload.NanosecondRange;
 import dev.weft.sql.io.unload.ParquetOutput;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.spi.table.RowSizes;
@@ -72,6 +73,7 @@ final class FolderSink implements ConnectorPageSink {
     @Override
     public CompletableFuture<?> appendPage(Page page) {
         RowSizes.requireStorable(page);
+        NanosecondRange.check(target.names(), target.types(), page);
         return folder.reach(() -> {
             if (writer == null) {
                 openFile();

@@ -2,6 +2,7 @@ package dev.weft.sql.lake.parquet;
 
 import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
+import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.lake.folder.SafeOperations;
 import dev.weft.sql.spi.Overlay;
@@ -70,6 +71,7 @@ public final class ParquetFactory implements ConnectorFactory {
     @Override
     public Connector create(String catalog, Map<String, String> properties, ConnectorContext context) {
         Map<String, String> settings = new HashMap<>(SETTINGS);
+        settings.putAll(Footers.ANY_LENGTH);
         // The connector gives all timestamps one precision, and only the finest loses nothing.
         settings.put(
                 "hive.timestamp-precision",

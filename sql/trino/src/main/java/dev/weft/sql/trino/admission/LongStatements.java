@@ -16,6 +16,7 @@ import dev.weft.sql.tables.accounts.Accounts;
 import io.trino.Session;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.execution.QueryPreparer;
+import io.trino.execution.QueryPreparer.PreparedQuery;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
@@ -76,6 +77,7 @@ public final class LongStatements extends QueryPreparer {
         long toParse = StatementSize.ofText(text);
         reserve(session, toParse);
         PreparedQuery prepared = Cancellation.during(check, () -> super.prepareQuery(session, text));
+        Unloads.check(session, prepared.getStatement());
         if (prepared.getStatement() instanceof StartTransaction) {
             transactions.requireRoom(session.getUser());
         }

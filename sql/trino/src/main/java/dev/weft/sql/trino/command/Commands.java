@@ -15,6 +15,7 @@ import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.Admission;
+import dev.weft.sql.trino.admission.Unloads;
 import dev.weft.store.Store;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.dispatcher.DispatchQuery;
@@ -191,6 +192,10 @@ public final class Commands {
             SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
             scope.identify(session.getUser());
             Command command = parse(call.sql());
+            if (!command.onlyReads()) {
+                Unloads.checkMayChange(
+                        dispatcher.getQuery(new QueryId(session.getQueryId())).getSession());
+            }
             witness.accept(dispatcher.getQueryInfo(new QueryId(session.getQueryId())), call);
             switch (command.weight()) {
                 case BRIEF -> {}

@@ -10,20 +10,25 @@ import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.CsvRows;
 import dev.weft.sql.io.load.text.TextReader;
+import io.airlift.slice.Slices;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Type;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 
 /** Files that are sound but expand enormously, which no damage to a sound file would find. The heap is 512 MB. */
@@ -88,6 +93,33 @@ final class ExpandingFilesTest {
         assertRefused(Forgery.file(new byte[0], crowded), "its footer is too large");
     }
 
+    /** Parsed at once, this footer would not fit in its share of the heap. */
+    @Test
+    void aRowGroupIsReadWithoutTheFooterOfTheOthers() throws Exception {
+        byte[] one = new Forgery(false, 1).plain(1, 0).toFile(1000);
+        int footerEnd = one.length - 2 * Integer.BYTES;
+        int footerStart = footerEnd - Slices.wrappedBuffer(one).getInt(footerEnd);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(one, footerStart, one.length));
+        footer.setRow_groups(Collections.nCopies(1000, footer.getRow_groups().getFirst()));
+        byte[] many = Forgery.file(Arrays.copyOfRange(one, Integer.BYTES, footerStart), footer);
+        var bytesRead = new AtomicLong();
+        ForeignParquet.Bytes file = (at, into) -> {
+            bytesRead.addAndGet(into.remaining());
+            into.put(many, Math.toIntExact(at), into.remaining());
+        };
+
+        List<ForeignParquet.Group> groups = ForeignParquet.with("f", many.length, file, ForeignParquet::rowGroups);
+        assertThat(groups).hasSize(1000);
+        bytesRead.set(0);
+        try (ParquetReader last = ForeignParquet.withGroup(
+                        "f", many.length, file, groups.getLast(), ForeignParquet::inspect)
+                .open()
+                .call()) {
+            assertThat(last.nextPage().getPositionCount()).isOne();
+        }
+        assertThat(bytesRead.get()).isLessThan(many.length / 50);
+    }
+
     @Test
     void anyMixOfThoseIsRefusedOrReadWithinWhatWasReserved() throws Exception {
         Random random = new Random(Long.getLong("fuzz.seed", 1));
@@ -138,9 +170,11 @@ final class ExpandingFilesTest {
 
     /** Returns the number of rows. */
     private static long read(byte[] bytes, long batchesMax) throws Exception {
-        ForeignParquet.Inspected group = new ForeignParquet(
-                        "f", bytes.length, (at, into) -> into.put(bytes, Math.toIntExact(at), into.remaining()))
-                .inspect(0);
+        ForeignParquet.Bytes file = (at, into) -> into.put(bytes, Math.toIntExact(at), into.remaining());
+        ForeignParquet.Group first = ForeignParquet.with("f", bytes.length, file, ForeignParquet::rowGroups)
+                .getFirst();
+        ForeignParquet.Inspected group =
+                ForeignParquet.withGroup("f", bytes.length, file, first, ForeignParquet::inspect);
         long rows = 0;
         try (ParquetReader reader = group.open().call()) {
             for (long batch = 0; batch < batchesMax && reader.nextPage() instanceof SourcePage page; batch++) {

@@ -125,10 +125,12 @@ final class UploadsFuzzTest {
                 .refusingWith(List.of(Exception.class))
                 .allocatingAtMost(128 << 20)
                 .run(input -> {
-                    var file = new ForeignParquet(
-                            "f", input.length, (at, into) -> into.put(input, Math.toIntExact(at), into.remaining()));
-                    for (int group = 0; group < file.rowGroups().size(); group++) {
-                        try (ParquetReader reader = file.inspect(group).open().call()) {
+                    ForeignParquet.Bytes file = (at, into) -> into.put(input, Math.toIntExact(at), into.remaining());
+                    for (var group : ForeignParquet.with("f", input.length, file, ForeignParquet::rowGroups)) {
+                        try (ParquetReader reader = ForeignParquet.withGroup(
+                                        "f", input.length, file, group, ForeignParquet::inspect)
+                                .open()
+                                .call()) {
                             for (SourcePage page = reader.nextPage(); page != null; page = reader.nextPage()) {
                                 page.getPage();
                             }

@@ -162,7 +162,7 @@ final class ChunkInspection {
         require(stored >= 0 && stored <= end - start && expanded >= 0, "a page lies outside its column");
         requireFit(Math.max(stored, expanded));
         compareChecksum(header, start);
-        long memory = ParquetLimits.holding(stored + 2L * expanded, () -> checkPage(header, start));
+        long memory = ParquetLimits.BRIEF.holding(stored + 2L * expanded, () -> checkPage(header, start));
         requireFit(memory);
         return memory;
     }

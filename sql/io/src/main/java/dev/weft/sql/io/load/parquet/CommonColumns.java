@@ -13,9 +13,9 @@ public final class CommonColumns {
     private boolean hasRows;
 
     /** @throws Refusal if the file cannot be loaded with the earlier ones */
-    public void add(String name, ForeignParquet file) {
+    public CommonColumns add(String name, ForeignParquet file) {
         if (!file.hasRows() && !types.isEmpty()) {
-            return;
+            return this;
         }
         SequencedMap<String, FileType> own = file.columns();
         if (!hasRows) {
@@ -23,7 +23,7 @@ public final class CommonColumns {
             types.putAll(own);
             first = name;
             hasRows = file.hasRows();
-            return;
+            return this;
         }
         Set<String> odd = Sets.symmetricDifference(types.keySet(), own.keySet());
         if (!odd.isEmpty()) {
@@ -37,6 +37,7 @@ public final class CommonColumns {
                 (known, _) -> known.unitedWith(type)
                         .orElseThrow(() -> new Refusal("column %s is %s here, but %s in the files before it"
                                 .formatted(column, type.displayName(), known.displayName())))));
+        return this;
     }
 
     public SequencedMap<String, FileType> types() {

@@ -3,6 +3,7 @@ package dev.weft.sql.io.load.parquet;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.tables.parquet.StoredType;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.DuplicateMapKeyException;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
@@ -89,7 +90,16 @@ public record FileType(Type type, boolean isEmpty, Meaning meaning, List<FileTyp
     /** Returns nothing if the type is of another kind. The reading throws a {@link Refusal} for a value that it would change. */
     public Optional<Reading> readAs(String column, Type wanted) {
         return plan(column, wanted)
-                .map(plan -> new Reading(plan.stored(), plan.step().copier().map(_ -> plan.step()::apply)));
+                .map(plan -> new Reading(
+                        plan.stored(), plan.step().copier().map(_ -> values -> convert(column, plan.step(), values))));
+    }
+
+    private static Block convert(String column, ValueStep step, Block values) {
+        try {
+            return step.apply(values);
+        } catch (DuplicateMapKeyException _) {
+            throw ValueChecks.keyTwice(column);
+        }
     }
 
     public String displayName() {

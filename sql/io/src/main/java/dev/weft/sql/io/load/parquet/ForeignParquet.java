@@ -3,6 +3,7 @@ package dev.weft.sql.io.load.parquet;
 import static io.trino.memory.context.AggregatedMemoryContext.newSimpleAggregatedMemoryContext;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.airlift.units.DataSize;
 import io.trino.parquet.AbstractParquetDataSource;
@@ -15,21 +16,27 @@ import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
 import io.trino.parquet.metadata.PrunedBlockMetadata;
-import io.trino.parquet.reader.MetadataReader;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.parquet.reader.RowGroupInfo;
 import io.trino.spi.type.Type;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.schema.MessageType;
@@ -37,8 +44,6 @@ import org.joda.time.DateTimeZone;
 
 /** A Parquet file whose schema is whatever its footer says. */
 public final class ForeignParquet {
-    /** Everything that opening a file reads lies within so many bytes of its end. */
-    public static final long FOOTER_BYTES_MAX = 15 << 20;
 
     private static final int BATCH_ROWS_MAX = 8192;
     private static final int BUFFER_BYTES_MIN = 32 << 10;
@@ -57,43 +62,102 @@ public final class ForeignParquet {
         boolean skipsRowGroupAt(long start) throws IOException;
     }
 
-    /** Where a row group's bytes lie; {@code end} is exclusive. */
-    public record Extent(long start, long end) {}
+    /** Some work with a file that is open. Its result must not keep the file, whose memory is counted only meanwhile. */
+    @FunctionalInterface
+    public interface Work<T> {
+        T run(ForeignParquet file) throws IOException;
+    }
+
+    /** Where some of a file's bytes lie; {@code end} is exclusive. */
+    public record Extent(long start, long end) {
+        long length() {
+            return end - start;
+        }
+    }
+
+    /** All that is needed to read one row group without a look at the others. */
+    public record Group(Extent pages, FooterIndex footer) {
+        public boolean needs(long start, long end) {
+            return Stream.concat(Stream.of(pages), footer.parts().map(FooterIndex.Part::extent))
+                    .anyMatch(own -> own.start() < end && start < own.end());
+        }
+    }
 
     /** @param bytes the most that its reader holds at once */
     public record Inspected(long bytes, Callable<ParquetReader> open) {}
 
     private final SizeInspection inspection;
+    private final FooterIndex index;
     private final ParquetMetadata footer;
     private final MessageType schema;
     private final MessageColumnIO root;
     private final Supplier<ParquetTypes> types;
 
-    public ForeignParquet(String name, long size, Bytes bytes) throws IOException {
-        inspection = new SizeInspection(new ParquetDataSourceId(name), size, bytes);
-        ParquetReaderOptions options = options(BATCH_ROWS_MAX, BUFFER_BYTES_MAX);
-        footer = ParquetLimits.holding(
-                inspection.checkFooter(),
-                () -> MetadataReader.readFooter(
-                        source(inspection, options), options, Optional.empty(), Optional.empty()));
+    private ForeignParquet(SizeInspection inspection, FooterReader reader, FooterIndex index) throws IOException {
+        this.inspection = inspection;
+        this.index = index;
+        footer = new ParquetMetadata(reader.parse(index), inspection.name(), Optional.empty());
         schema = footer.getFileMetaData().getSchema();
         root = ParquetTypeUtils.getColumnIO(schema, schema);
         types = Suppliers.memoize(() -> new ParquetTypes(footer));
     }
 
+    /** Opens a file for some work, once there is room for its footer. */
+    public static <T> T with(String name, long size, Bytes bytes, Work<T> work) throws IOException {
+        return with(new SizeInspection(new ParquetDataSourceId(name), size, bytes), FooterIndex::bytesInTurn, work);
+    }
+
+    /** Also keeps room for a connector's reader, which parses the whole footer at once when the work opens it. */
+    public static <T> T besideConnector(String name, long size, Bytes bytes, Work<T> work) throws IOException {
+        return with(
+                new SizeInspection(new ParquetDataSourceId(name), size, bytes),
+                index -> Math.max(index.bytesInTurn(), index.bytesAtOnce()),
+                work);
+    }
+
+    /** Opens a file as if it had only one of its row groups. */
+    public static <T> T withGroup(String name, long size, Bytes bytes, Group group, Work<T> work) throws IOException {
+        var file = new SizeInspection(new ParquetDataSourceId(name), size, bytes);
+        FooterIndex index = group.footer();
+        return run(file, new FooterReader(file, index.groups().getFirst().extent()), index, index.bytesInTurn(), work);
+    }
+
+    private static <T> T with(SizeInspection file, ToLongFunction<FooterIndex> memory, Work<T> work)
+            throws IOException {
+        var reader = new FooterReader(file, file.footer());
+        FooterIndex index = reader.index();
+        return run(file, reader, index, memory.applyAsLong(index), work);
+    }
+
+    private static <T> T run(SizeInspection file, FooterReader reader, FooterIndex index, long bytes, Work<T> work)
+            throws IOException {
+        ParquetLimits.requireFit(bytes, ParquetLimits.FILE_BYTES, "its footer is");
+        try {
+            return ParquetLimits.FOOTERS.holding(bytes, () -> work.run(new ForeignParquet(file, reader, index)));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
     public long rows() {
-        return ParquetTypes.groupsWithRows(footer).stream()
-                .mapToLong(group -> group.getNum_rows())
+        return ParquetTypes.groupsWithRows(footer)
+                .mapToLong(RowGroup::getNum_rows)
                 .sum();
     }
 
     public boolean hasRows() {
-        return !ParquetTypes.groupsWithRows(footer).isEmpty();
+        return ParquetTypes.groupsWithRows(footer).findAny().isPresent();
     }
 
     /** The names of all columns, in lower case, whatever their types. */
     public List<String> names() {
-        return schema.getFields().stream().map(field -> field.getName()).toList();
+        return Stream.concat(schema.getFields().stream().map(field -> field.getName()), unstoredIndex().stream())
+                .toList();
+    }
+
+    private Optional<String> unstoredIndex() {
+        return PandasNote.unstoredIndex(footer.getFileMetaData().getKeyValueMetaData(), this::rows)
+                .filter(name -> !schema.containsField(name));
     }
 
     public SequencedMap<String, FileType> columns() {
@@ -102,6 +166,10 @@ public final class ForeignParquet {
 
     /** The wanted columns by their names, in lower case. The others may be of types that cannot be read. */
     public SequencedMap<String, FileType> columns(Predicate<String> wanted) {
+        unstoredIndex().filter(wanted).ifPresent(name -> {
+            throw new Refusal("pandas has stored its index " + name
+                    + " only as a note; write the file with index=True, or with index=False to do without it");
+        });
         SequencedMap<String, FileType> columns = new LinkedHashMap<>();
         for (int index = 0; index < root.getChildrenCount(); index++) {
             ColumnIO column = root.getChild(index);
@@ -162,8 +230,17 @@ public final class ForeignParquet {
                 inspection, chunk, schema.getColumnDescription(chunk.getPath().toArray()), pageBytesMax);
     }
 
-    public List<Extent> rowGroups() throws IOException {
-        return groups(0, Long.MAX_VALUE).stream().map(ForeignParquet::extent).toList();
+    /** The row groups that have rows. */
+    public List<Group> rowGroups() {
+        List<Group> groups = new ArrayList<>();
+        List<RowGroup> entries = footer.getParquetMetadata().getRow_groups();
+        for (int number = 0; number < entries.size(); number++) {
+            RowGroup entry = entries.get(number);
+            if (entry.getNum_rows() != 0) {
+                groups.add(new Group(extent(entry), index.only(number)));
+            }
+        }
+        return groups;
     }
 
     /** A row group without rows may have no pages either, and then its offsets point nowhere. */
@@ -176,22 +253,19 @@ public final class ForeignParquet {
     }
 
     /** Prepares to read all columns as they are stored. */
-    public Inspected inspect(int rowGroup) throws IOException {
-        return inspect(
-                rowGroup,
-                Maps.transformEntries(
-                        columns(),
-                        (name, own) ->
-                                own.readAs(name, own.type()).orElseThrow().stored()));
+    public Inspected inspect() throws IOException {
+        return inspect(Maps.transformEntries(
+                columns(),
+                (name, own) -> own.readAs(name, own.type()).orElseThrow().stored()));
     }
 
     /**
-     * Prepares to read columns in their given order, in batches that fit whichever rows come together.
+     * Prepares to read columns of a file that was opened {@link #withGroup}, in their given order, and in batches that fit whichever rows come together.
      *
      * @param stored each as a {@link FileType.Reading} asks for it
      */
-    public Inspected inspect(int rowGroup, Map<String, Type> stored) throws IOException {
-        BlockMetadata group = groups(0, Long.MAX_VALUE).get(rowGroup);
+    public Inspected inspect(Map<String, Type> stored) throws IOException {
+        BlockMetadata group = Iterables.getOnlyElement(groups(0, Long.MAX_VALUE));
         SizeInspection.require(!group.columns().isEmpty(), "it has no columns");
         int bufferBytes = Math.clamp(ALL_BUFFERS_BYTES / group.columns().size(), BUFFER_BYTES_MIN, BUFFER_BYTES_MAX);
         long openBytes = 0;
@@ -241,7 +315,6 @@ public final class ForeignParquet {
         return ParquetReaderOptions.builder()
                 .withMaxReadBlockRowCount(batchRows)
                 .withSmallFileThreshold(DataSize.ofBytes(0))
-                .withMaxFooterReadSize(DataSize.ofBytes(FOOTER_BYTES_MAX))
                 .withMaxReadBlockSize(DataSize.valueOf("2MB"))
                 .withMaxBufferSize(DataSize.ofBytes(bufferBytes))
                 .build();
@@ -256,15 +329,16 @@ public final class ForeignParquet {
         };
     }
 
-    private static Extent extent(BlockMetadata group) {
-        return new Extent(
-                group.columns().stream()
-                        .mapToLong(chunk -> chunk.getStartingPos())
-                        .min()
-                        .orElse(0),
-                group.columns().stream()
-                        .mapToLong(chunk -> chunk.getStartingPos() + chunk.getTotalSize())
-                        .max()
-                        .orElse(0));
+    private static Extent extent(RowGroup group) {
+        var bounds = new LongSummaryStatistics();
+        for (ColumnChunk column : group.getColumns()) {
+            ColumnMetaData chunk = column.getMeta_data();
+            long dictionary = chunk.getDictionary_page_offset();
+            long start =
+                    dictionary > 0 ? Math.min(dictionary, chunk.getData_page_offset()) : chunk.getData_page_offset();
+            bounds.accept(start);
+            bounds.accept(start + chunk.getTotal_compressed_size());
+        }
+        return new Extent(bounds.getMin(), bounds.getMax());
     }
 }

@@ -120,7 +120,9 @@ public sealed interface Meaning {
             LocalDateTime time = LocalDate.of(
                             julian.get(Calendar.ERA) == GregorianCalendar.BC ? 1 - year : year,
                             julian.get(Calendar.MONTH) + 1,
-                            julian.get(Calendar.DAY_OF_MONTH))
+                            1)
+                    // A leap day that only the old calendar has becomes the first of March, as in Spark.
+                    .plusDays(julian.get(Calendar.DAY_OF_MONTH) - 1)
                     .atTime(moment.instant().atOffset(ZoneOffset.UTC).toLocalTime());
             return new Scalars.Moment(time.toInstant(ZoneOffset.UTC), moment.zone());
         }

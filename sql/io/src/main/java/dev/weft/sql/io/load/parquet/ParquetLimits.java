@@ -1,8 +1,6 @@
 package dev.weft.sql.io.load.parquet;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.concurrent.Semaphore;
 
 /** What a foreign file may take of this JVM's heap. */
 final class ParquetLimits {
@@ -14,7 +12,11 @@ final class ParquetLimits {
     /** The most for a parsed footer, or for a page and a dictionary of every column, which the reader holds at once. */
     static final long FILE_BYTES = HEAP_BYTES / 4;
 
-    private static final Semaphore BRIEF_KILOBYTES = new Semaphore(kilobytes(FILE_BYTES), true);
+    /** For the footers of the files that are open. */
+    static final MemoryShares FOOTERS = new MemoryShares(FILE_BYTES);
+
+    /** For bytes that are looked at once. Who holds some of this never waits for {@link #FOOTERS}. */
+    static final MemoryShares BRIEF = new MemoryShares(FILE_BYTES);
 
     interface Work<T> {
         T run() throws IOException;
@@ -26,28 +28,5 @@ final class ParquetLimits {
         if (needed > limit) {
             throw new TooLargeException(what + " too large for this node's memory");
         }
-    }
-
-    /**
-     * Runs work that holds so many bytes until it returns. It first waits until other threads' work leaves room for
-     * that.
-     */
-    static <T> T holding(long bytes, Work<T> work) throws IOException {
-        int share = kilobytes(Math.min(bytes, FILE_BYTES));
-        try {
-            BRIEF_KILOBYTES.acquire(share);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the load was cancelled");
-        }
-        try {
-            return work.run();
-        } finally {
-            BRIEF_KILOBYTES.release(share);
-        }
-    }
-
-    private static int kilobytes(long bytes) {
-        return Math.toIntExact(bytes >> 10);
     }
 }

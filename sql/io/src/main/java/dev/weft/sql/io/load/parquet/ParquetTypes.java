@@ -29,12 +29,17 @@ import io.trino.spi.type.TimeZoneNotSupportedException;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeOperators;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Schema;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -53,23 +58,31 @@ final class ParquetTypes {
 
     private final Map<String, String> notes;
     private final Optional<Schema> arrow;
-    private final List<RowGroup> groups;
+    private final boolean hasNoRows;
+    private final BitSet leavesWithValues = new BitSet();
     private final List<SchemaElement> leaves;
 
     ParquetTypes(ParquetMetadata footer) {
         notes = footer.getFileMetaData().getKeyValueMetaData();
         arrow = Optional.ofNullable(notes.get(ArrowField.KEY)).flatMap(ArrowField::parse);
-        groups = groupsWithRows(footer);
+
         leaves = footer.getParquetMetadata().getSchema().stream()
                 .skip(1)
                 .filter(SchemaElement::isSetType)
                 .toList();
+        Iterator<RowGroup> groups = groupsWithRows(footer).iterator();
+        hasNoRows = !groups.hasNext();
+        while (leavesWithValues.cardinality() < leaves.size() && groups.hasNext()) {
+            List<ColumnChunk> chunks = groups.next().getColumns();
+            IntStream.range(0, leaves.size())
+                    .filter(leaf -> !hasOnlyNulls(chunks.get(leaf).getMeta_data()))
+                    .forEach(leavesWithValues::set);
+        }
     }
 
-    static List<RowGroup> groupsWithRows(ParquetMetadata footer) {
-        return footer.getParquetMetadata().getRow_groups().stream()
-                .filter(group -> group.getNum_rows() != 0)
-                .toList();
+    /** Each is parsed as the stream reaches it. */
+    static Stream<RowGroup> groupsWithRows(ParquetMetadata footer) {
+        return footer.getParquetMetadata().getRow_groups().stream().filter(group -> group.getNum_rows() != 0);
     }
 
     FileType ofColumn(ColumnIO column) {
@@ -92,9 +105,10 @@ final class ParquetTypes {
         }
         return switch (group.getType().getLogicalTypeAnnotation()) {
             case LogicalTypeAnnotation.ListLogicalTypeAnnotation _ -> {
-                FileType element =
-                        ofOneValue(ParquetTypeUtils.getArrayElementColumn(group.getChild(0)), noted.child(0));
-                yield FileType.nested(new ArrayType(element.type()), groups.isEmpty(), List.of(element));
+                ColumnIO inside = ParquetTypeUtils.getArrayElementColumn(group.getChild(0));
+                checkRepeatsOnce(group, inside);
+                FileType element = ofOneValue(inside, noted.child(0));
+                yield FileType.nested(new ArrayType(element.type()), hasNoRows, List.of(element));
             }
             case LogicalTypeAnnotation.MapLogicalTypeAnnotation _, LogicalTypeAnnotation.MapKeyValueTypeAnnotation _ ->
                 map(group, noted.child(0));
@@ -103,14 +117,22 @@ final class ParquetTypes {
         };
     }
 
+    /** The reader takes each repetition for one element. It would drop values of an element that repeats in itself. */
+    private static void checkRepeatsOnce(GroupColumnIO collection, ColumnIO element) {
+        if (collection.getChildrenCount() != 1 || element.getRepetitionLevel() != collection.getRepetitionLevel() + 1) {
+            throw refusal(collection, "is nested in an old or irregular form");
+        }
+    }
+
     private FileType map(GroupColumnIO group, ArrowField noted) {
         if (!(group.getChild(0) instanceof GroupColumnIO entry) || entry.getChildrenCount() != 2) {
             throw refusal(group, "is a map without values");
         }
+        checkRepeatsOnce(group, entry);
         FileType key = of(entry.getChild(0), noted.child(0));
         FileType value = of(entry.getChild(1), noted.child(1));
         return FileType.nested(
-                new MapType(key.type(), value.type(), new TypeOperators()), groups.isEmpty(), List.of(key, value));
+                new MapType(key.type(), value.type(), new TypeOperators()), hasNoRows, List.of(key, value));
     }
 
     /**
@@ -129,7 +151,7 @@ final class ParquetTypes {
             parts.add(of(field, noted.child(index)));
             fields.add(RowType.field(field.getName(), parts.getLast().type()));
         }
-        return FileType.nested(RowType.from(fields), groups.isEmpty(), parts);
+        return FileType.nested(RowType.from(fields), hasNoRows, parts);
     }
 
     private FileType ofLeaf(PrimitiveColumnIO column, ArrowField noted) {
@@ -138,9 +160,7 @@ final class ParquetTypes {
             return new FileType(VARCHAR, true, Meaning.Plain.NOTHING, List.of());
         }
         Leaf leaf = leaf(column, noted);
-        boolean isEmpty = groups.stream()
-                .map(group -> group.getColumns().get(column.getId()).getMeta_data())
-                .allMatch(ParquetTypes::hasOnlyNulls);
+        boolean isEmpty = !leavesWithValues.get(column.getId());
         return new FileType(leaf.type(), isEmpty, leaf.meaning(), List.of());
     }
 

@@ -3,9 +3,7 @@ package dev.weft.sql.io.load.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.trino.parquet.ParquetDataSourceId;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -13,11 +11,10 @@ import java.util.Deque;
 import java.util.List;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Util;
 
 /**
  * Checks the sizes that a file claims, before Trino's reader allocates them. Otherwise a file of a few hundred bytes
- * could ask for gigabytes. This checks the footer, and {@link ChunkInspection} the pages.
+ * could ask for gigabytes. This checks the schema, {@link FooterReader} the footer, and {@link ChunkInspection} the pages.
  */
 record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes bytes) {
     private static final String ENCRYPTED = "it is encrypted, which Weft cannot read";
@@ -25,8 +22,8 @@ record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes 
     private static final int DEPTH_MAX = 64;
     private static final int FIELDS_MAX = 20_000;
 
-    /** Returns about how much memory the footer takes once it is parsed. */
-    long checkFooter() throws IOException {
+    /** Where the footer lies. */
+    ForeignParquet.Extent footer() throws IOException {
         require(size >= TRAILER_BYTES, "it is too short");
         ByteBuffer trailer = read(size - TRAILER_BYTES, TRAILER_BYTES);
         int length = trailer.getInt();
@@ -34,29 +31,15 @@ record SizeInspection(ParquetDataSourceId name, long size, ForeignParquet.Bytes 
             throw new Refusal(ENCRYPTED);
         }
         require(trailer.equals(StandardCharsets.US_ASCII.encode("PAR1")), "it does not end like one");
-        require(
-                length >= 0 && length <= Math.min(size - TRAILER_BYTES, ForeignParquet.FOOTER_BYTES_MAX),
-                "its footer is too long");
-        long start = size - TRAILER_BYTES - length;
-        long parsedBytes = length + ParquetLimits.holding(length, () -> weigh(read(start, length)));
-        ParquetLimits.requireFit(parsedBytes, ParquetLimits.FILE_BYTES, "its footer is");
-        FileMetaData footer = ParquetLimits.holding(
-                parsedBytes,
-                () -> Util.readFileMetaData(
-                        new ByteArrayInputStream(read(start, length).array()), true));
+        require(length >= 0 && length <= size - TRAILER_BYTES, "its footer is longer than the file");
+        return new ForeignParquet.Extent(size - TRAILER_BYTES - length, size - TRAILER_BYTES);
+    }
+
+    static void checkIsReadable(FileMetaData footer) throws IOException {
         if (footer.isSetEncryption_algorithm()) {
             throw new Refusal(ENCRYPTED);
         }
         checkSchema(footer.getSchema());
-        return parsedBytes;
-    }
-
-    private static long weigh(ByteBuffer footer) throws IOException {
-        try {
-            return ThriftSkipper.skipStruct(footer);
-        } catch (BufferUnderflowException _) {
-            throw damaged("its footer is cut short");
-        }
     }
 
     /**

@@ -13,7 +13,7 @@ final class ThriftSkipper {
     private static final int OBJECT_BYTES = 64;
     private static final int ELEMENT_BYTES = 16;
 
-    private static final int STOP = 0;
+    static final int STOP = 0;
     private static final int TRUE = 1;
     private static final int FALSE = 2;
     private static final int BYTE = 3;
@@ -22,8 +22,8 @@ final class ThriftSkipper {
     private static final int LONG = 6;
     private static final int DOUBLE = 7;
     private static final int BINARY = 8;
-    private static final int LIST = 9;
-    private static final int STRUCT = 12;
+    static final int LIST = 9;
+    static final int STRUCT = 12;
 
     private ThriftSkipper() {}
 
@@ -34,6 +34,17 @@ final class ThriftSkipper {
      */
     static long skipStruct(ByteBuffer in) {
         return skip(in, STRUCT, 0);
+    }
+
+    /** Passes over the value of a field of a structure, and returns what {@link #skipStruct} does. */
+    static long skipField(ByteBuffer in, int type, int depth) {
+        // A boolean field's value is its type.
+        return type == TRUE || type == FALSE ? 0 : skip(in, type, depth);
+    }
+
+    /** Reads the rest of a list's header, and returns the number of its elements. */
+    static long listLength(ByteBuffer in, int header) {
+        return header >> 4 == LONG_LIST ? varint(in) : header >> 4;
     }
 
     static long varint(ByteBuffer in) {
@@ -72,7 +83,7 @@ final class ThriftSkipper {
             case BINARY -> skipBytes(in, varint(in));
             case LIST -> {
                 int header = Byte.toUnsignedInt(in.get());
-                for (int left = within(in, header >> 4 == LONG_LIST ? varint(in) : header >> 4); left > 0; left--) {
+                for (int left = within(in, listLength(in, header)); left > 0; left--) {
                     bytes += ELEMENT_BYTES + skip(in, header & 15, depth + 1);
                 }
             }
@@ -81,10 +92,7 @@ final class ThriftSkipper {
                     if (header >> 4 == 0) {
                         varint(in);
                     }
-                    // A boolean field's value is its type.
-                    if ((header & 15) != TRUE && (header & 15) != FALSE) {
-                        bytes += skip(in, header & 15, depth + 1);
-                    }
+                    bytes += skipField(in, header & 15, depth + 1);
                 }
             }
             default -> throw new IllegalArgumentException("its metadata is damaged");
