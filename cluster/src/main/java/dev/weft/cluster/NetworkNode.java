@@ -81,6 +81,7 @@ final class NetworkNode implements ClusterNode {
                 RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
                 replicated.hearWitnesses(rpc);
+                parts.register(replicated.compareClocks(settings.gateways())::close);
                 joiner.join(replicated, () -> replicated.claimVote(settings.gateways()));
                 liveness = startMonitor(replicated);
             } else {

@@ -4,6 +4,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -96,6 +97,14 @@ public interface Catalog {
                 }
             }
         }
+    }
+
+    /**
+     * Returns the catalog's time of day, once every change that was given a {@link CommitDate} up to the moment is decided.
+     * So if the moment has passed, a snapshot that is taken after this call holds all that will ever be dated by then.
+     */
+    default Instant settleUpTo(Instant moment) {
+        return Instant.now();
     }
 
     /**

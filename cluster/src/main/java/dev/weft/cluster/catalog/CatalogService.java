@@ -3,6 +3,7 @@ package dev.weft.cluster.catalog;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -11,6 +12,8 @@ public final class CatalogService {
     static final Endpoint<Delta.Since, Delta> READ = new Endpoint<>("catalog.read", Delta.Since.class, Delta.class);
     static final Endpoint<Transaction, TransactionOutcome> COMMIT =
             new Endpoint<>("catalog.commit", Transaction.class, TransactionOutcome.class);
+
+    static final Endpoint<Instant, Instant> SETTLE = new Endpoint<>("catalog.settle", Instant.class, Instant.class);
 
     private static final int INDEXES_MAX = 8;
 
@@ -30,6 +33,7 @@ public final class CatalogService {
         this.catalog = catalog;
         rpc.handle(READ, this::read);
         rpc.handle(COMMIT, catalog::commit);
+        rpc.handle(SETTLE, catalog::settleUpTo);
     }
 
     private Delta read(Delta.Since since) {

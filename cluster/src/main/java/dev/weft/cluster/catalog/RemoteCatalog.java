@@ -7,6 +7,7 @@ import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -82,6 +83,11 @@ public final class RemoteCatalog implements Catalog {
     public TransactionOutcome commit(Transaction transaction) {
         transaction.encode(); // Encoding refuses a transaction that is too large, which no resending would cure.
         return call(CatalogService.COMMIT, transaction);
+    }
+
+    @Override
+    public Instant settleUpTo(Instant moment) {
+        return call(CatalogService.SETTLE, moment);
     }
 
     private <Q, R> R call(Endpoint<Q, R> endpoint, Q request) {

@@ -3,6 +3,7 @@ package dev.weft.cluster.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.weft.cluster.base.Json;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -135,6 +136,11 @@ public record Transaction(
 
         public Snapshot snapshot() {
             return snapshot;
+        }
+
+        /** Stands for the {@link CommitDate} in what this transaction puts. It is good for nothing else. */
+        public Instant commitDate() {
+            return new CommitDate(requestId).standIn();
         }
 
         public Builder require(Condition condition) {

@@ -8,6 +8,8 @@ import dev.weft.cluster.raft.ReadIndex.Lead;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,12 @@ final class Leadership {
 
     private final ReplicaSupervisor supervisor;
     private final Supplier<Snapshot> latest;
+    private final DatedChanges dates;
     private final ReadIndex readIndex = new ReadIndex();
     private volatile @Nullable Reign reign;
 
-    Leadership(ReplicaSupervisor supervisor, Supplier<Snapshot> latest) {
+    Leadership(ReplicaSupervisor supervisor, Supplier<Snapshot> latest, InstantSource clock) {
+        this.dates = new DatedChanges(clock);
         this.supervisor = supervisor;
         this.latest = latest;
     }
@@ -47,6 +51,14 @@ final class Leadership {
         Lead lead = readIndex.confirm(replica);
         reignOf(replica, lead).checkAnswers();
         return lead.readIndex();
+    }
+
+    /** On the leader, does {@link RaftCatalog#settleUpTo}. */
+    Instant settleUpTo(Instant moment) throws InterruptedException {
+        Instant now = dates.settleUpTo(moment, Deadline.after(TIMEOUT.dividedBy(2)));
+        // A leader that has been replaced does not know what its successor has dated.
+        var _ = readIndex();
+        return now;
     }
 
     /** @throws ClusterException if this gateway does not lead, or the catalog is in doubt */
@@ -69,7 +81,7 @@ final class Leadership {
             if (!replica.equals(supervisor.replica()) || replica.term() != term) {
                 throw new ClusterException("This gateway does not lead");
             }
-            current = new Reign(replica, term, latest.get(), lead.unvouched());
+            current = new Reign(replica, term, latest.get(), lead.unvouched(), dates);
             reign = current;
         }
         return current;

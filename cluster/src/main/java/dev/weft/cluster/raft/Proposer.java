@@ -58,18 +58,11 @@ final class Proposer {
      *
      * @throws StillWriting if that takes longer than the deadline, in which case a later call goes on waiting
      */
-    Optional<TransactionOutcome> submit(String id, byte[] transaction, Deadline deadline) throws InterruptedException {
-        RaftClientRequest request = RaftClientRequest.newBuilder()
-                .setClientId(LogEntries.clientOf(id))
-                .setCallId(LogEntries.newNonce())
-                .setServerId(server.getId())
-                .setGroupId(Replica.GROUP)
-                .setType(RaftClientRequest.writeRequestType())
-                .setMessage(CatalogMachine.entry(transaction))
-                .build();
+    Optional<TransactionOutcome> submit(String id, byte[] transaction, DatedChanges dates, Deadline deadline)
+            throws InterruptedException {
         RaftClientReply reply;
         try {
-            reply = await(() -> submitOnce(id, request), deadline);
+            reply = await(() -> submitOnce(id, transaction, dates), deadline);
         } catch (OutOfMemoryError e) {
             throw Indivisible.cutShortBy(e);
         } catch (ClusterException e) {
@@ -87,13 +80,32 @@ final class Proposer {
     }
 
     /** Two callers may both get to send it, which is harmless, since the state machine decides a transaction only once. */
-    private CompletableFuture<RaftClientReply> submitOnce(String id, RaftClientRequest request) throws IOException {
+    private CompletableFuture<RaftClientReply> submitOnce(String id, byte[] transaction, DatedChanges dates)
+            throws IOException {
         CompletableFuture<RaftClientReply> reply = submitted.get(id);
         if (reply == null) {
-            reply = server.submitClientRequestAsync(request);
+            var decided = new CompletableFuture<Boolean>();
+            try {
+                reply = server.submitClientRequestAsync(request(id, dates.date(id, transaction, decided)));
+            } catch (IOException | RuntimeException e) {
+                decided.complete(true);
+                throw e;
+            }
+            var _ = reply.whenComplete((_, _) -> decided.complete(true));
             submitted.put(id, reply);
         }
         return reply;
+    }
+
+    private RaftClientRequest request(String id, byte[] transaction) {
+        return RaftClientRequest.newBuilder()
+                .setClientId(LogEntries.clientOf(id))
+                .setCallId(LogEntries.newNonce())
+                .setServerId(server.getId())
+                .setGroupId(Replica.GROUP)
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(CatalogMachine.entry(transaction))
+                .build();
     }
 
     /** On the leader, changes the voters by joint consensus. */

@@ -1,6 +1,7 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Registration;
@@ -23,6 +24,8 @@ import dev.weft.cluster.rpc.RpcMessage;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -49,6 +52,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private static final Endpoint<Void, LogPosition> LAST_COMMIT =
             new Endpoint<>("raft.last-commit", Void.class, LogPosition.class);
 
+    private static final Endpoint<Instant, Instant> SETTLE =
+            new Endpoint<>("raft.settle", Instant.class, Instant.class);
+
     /** How long the leader waits for its disks before it says that they are slow, which is within {@link Leadership#TIMEOUT}. */
     private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
 
@@ -59,6 +65,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final Rpc rpc;
     private final SnapshotPublisher publisher;
     private final ReplicaSupervisor supervisor;
+    private final GatewayClocks clocks;
     private final Leadership leadership;
     private final VoterChanges voterChanges;
     private final Summons summons;
@@ -84,12 +91,15 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
         this.supervisor = new ReplicaSupervisor(
                 directory, self, gateways, clusterId, rpc, new PanelCaller(workers, threads), publisher::offer);
-        this.leadership = new Leadership(supervisor, publisher::latest);
+        this.clocks = new GatewayClocks(self, InstantSource.system(), Clock.SYSTEM);
+        this.leadership = new Leadership(supervisor, publisher::latest, clocks);
         this.summons = new Summons(supervisor, publisher::latest, workers, threads);
         this.voterChanges = new VoterChanges(this, supervisor, self, rpc, threads);
         new ReplicaService(rpc, supervisor).serve(clusterId);
         voterChanges.serve();
         rpc.handle(LAST_COMMIT, _ -> leadership.readIndex());
+        rpc.handle(SETTLE, leadership::settleUpTo);
+        rpc.handle(GatewayClocks.COMPARE, clocks::answer);
         rpc.handleWithBytes(
                 SUBMIT,
                 in -> RpcMessage.of(leadership
@@ -180,6 +190,29 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         return Optional.ofNullable(
                 rpc.exchange(Peer.at(leader), SUBMIT, request, deadline.remainingUpTo(Leadership.TIMEOUT))
                         .value());
+    }
+
+    @Override
+    public Instant settleUpTo(Instant moment) {
+        return CatalogRetries.repeat(deadline -> {
+            Address leader = leadership.requireLeader();
+            return leader.equals(self)
+                    ? leadership.settleUpTo(moment)
+                    : rpc.call(Peer.at(leader), SETTLE, moment, deadline.remainingUpTo(Leadership.TIMEOUT));
+        });
+    }
+
+    /** Keeps reading the other gateways' clocks. Until all have joined, those are the configured ones. */
+    public Registration compareClocks(List<Address> configured) {
+        return BackgroundLoop.start("catalog-clocks", () -> GatewayClocks.PERIOD, () -> {
+            List<Address> joined = Member.allIn(latest()).stream()
+                    .filter(Member::gateway)
+                    .map(Member::address)
+                    .toList();
+            clocks.compareWith(
+                    joined.size() < configured.size() ? configured : joined,
+                    (gateway, ours) -> rpc.call(Peer.at(gateway), GatewayClocks.COMPARE, ours, GatewayClocks.TIMEOUT));
+        });
     }
 
     /** The gateway that leads, as far as this one knows. */

@@ -24,6 +24,7 @@ final class Reign {
 
     private final Replica replica;
     private final long term;
+    private final DatedChanges dates;
     private final Transaction mark;
     private final Transaction forgetting;
     private final Set<String> unheard = ConcurrentHashMap.newKeySet();
@@ -35,7 +36,8 @@ final class Reign {
     private record Objection(Doubt doubt, Transaction transaction) {}
 
     /** @param inherited all that earlier leaders have committed */
-    Reign(Replica replica, long term, Snapshot inherited, boolean needsHearing) {
+    Reign(Replica replica, long term, Snapshot inherited, boolean needsHearing, DatedChanges dates) {
+        this.dates = dates;
         this.replica = replica;
         this.term = term;
         this.mark = Timeline.beginReign(inherited);
@@ -85,13 +87,15 @@ final class Reign {
         if (!tidied && unheard.isEmpty()) {
             // If this fails, or has grown too old to judge, a later leader does it.
             tidied = true;
-            replica.proposer().submit(forgetting.requestId(), forgetting.encode(), deadline);
+            replica.proposer().submit(forgetting.requestId(), forgetting.encode(), dates, deadline);
         }
-        return replica.proposer().submit(id, transaction, deadline);
+        return replica.proposer().submit(id, transaction, dates, deadline);
     }
 
     private void commit(Transaction own, Deadline deadline) throws InterruptedException {
-        if (replica.proposer().submit(own.requestId(), own.encode(), deadline).isEmpty()) {
+        if (replica.proposer()
+                .submit(own.requestId(), own.encode(), dates, deadline)
+                .isEmpty()) {
             throw new ClusterException("This gateway's term is over");
         }
     }

@@ -2,6 +2,7 @@ package dev.weft.server.node;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.NodeSettings;
+import dev.weft.cluster.catalog.AgeKeeper;
 import dev.weft.cluster.membership.Departure;
 import dev.weft.cluster.membership.SqlReadiness;
 import dev.weft.cluster.rpc.Address;
@@ -90,7 +91,7 @@ final class Node implements AutoCloseable {
                     () -> Optional.of(SegmentSums.source()), Thread.ofPlatform().daemon()::start);
             cluster.membership().publish(NodesExtension.KERNEL_REPORT, () -> kernel.getNow(Optional.empty()));
         }
-        extensions.add(new DroppedTables(cluster.catalog(), access, retention));
+        extensions.add(new DroppedTables(cluster.catalog(), store, access, retention));
         extensions.add(audit);
         extensions.add(new Generators());
         extensions.add(new GeoFunctions());
@@ -130,6 +131,7 @@ final class Node implements AutoCloseable {
         FullHeapExit.firstTry(engine::stopClients);
         own(SteadyHeap.start());
         if (cluster.self().gateway()) {
+            own(AgeKeeper.start(cluster.catalog(), cluster.clock(), retention));
             own(HistoryKeeper.start(cluster.catalog(), store, retention));
             own(new CronRunner(cluster, training, CatalogQuota::checked));
         }

@@ -22,6 +22,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -251,6 +252,11 @@ public final class Movers {
                 pause(headway);
             }
         }
+    }
+
+    /** The time of day on which the gateways agree. */
+    public Instant catalogTime() {
+        return cluster.catalog().settleUpTo(Instant.EPOCH);
     }
 
     private static Outcome stopped(Batch batch, Outcome soFar, Trouble trouble, String message) {

@@ -1,9 +1,11 @@
 package dev.weft.testkit;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogState;
+import dev.weft.cluster.catalog.CommitDate;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -31,10 +33,16 @@ public final class MemoryCatalog implements Catalog {
 
     @Override
     public TransactionOutcome commit(Transaction transaction) {
-        transaction.encode(); // Encoding refuses a transaction that is too large for the real log.
+        // Encoding refuses a transaction that is too large for the real log.
+        byte[] encoded = transaction.encode();
+        var date = new CommitDate(transaction.requestId());
         TransactionOutcome outcome;
         synchronized (state) {
-            outcome = state.apply(transaction).orElseThrow(CatalogState::forgotten);
+            Transaction dated = date.isWantedIn(encoded)
+                    ? Json.read(
+                            date.fillIn(encoded, Instant.ofEpochMilli(System.currentTimeMillis())), Transaction.class)
+                    : transaction;
+            outcome = state.apply(dated).orElseThrow(CatalogState::forgotten);
         }
         changes.tell(state.snapshot());
         return outcome;

@@ -15,7 +15,6 @@ import dev.weft.store.backup.Movers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -78,7 +77,7 @@ public final class BackupExtension implements Extension, AutoCloseable {
         services.forEach(BackupJobs::tidy);
         if (cluster.catalog().isLeader()) {
             RestoreRules.discardAbandoned(cluster.catalog());
-            RestoredFiles.discardAbandoned(cluster.catalog(), Instant.now());
+            RestoredFiles.discardAbandoned(cluster.catalog());
         }
     }
 

@@ -6,6 +6,7 @@ import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.access.ContentAge;
 import dev.weft.sql.tables.catalog.TableHistory;
 import dev.weft.store.FileRef;
+import dev.weft.store.Store;
 import dev.weft.store.group.CopyGroup;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.Searches;
@@ -46,8 +47,8 @@ public record BackupListing(
                     Searches.TRIAL_PREFIXES.stream())
             .toList();
 
-    static BackupListing of(String cluster, Snapshot snapshot, Instant now) {
-        List<Put> records = TableHistory.backedUp(snapshot).stream()
+    static BackupListing of(String cluster, Store store, Snapshot snapshot, Instant now) {
+        List<Put> records = TableHistory.backedUp(store, snapshot).stream()
                 .filter(entry -> !isOfTheCluster(entry.key()))
                 .map(entry -> ContentAge.backedUp(snapshot, entry))
                 .toList();

@@ -12,7 +12,6 @@ import dev.weft.store.backup.FileDealer;
 import dev.weft.store.backup.Movers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -24,7 +23,8 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
     String take(BackupOrder.Take order) throws IOException, InterruptedException {
         try (var writer = ArchiveWriter.open(movers, archive, job.headway);
                 PinnedSnapshot pin = movers.patiently(job.headway, store::pin)) {
-            BackupListing listing = BackupListing.of(cluster, pin.snapshot(), Instant.now());
+            BackupListing listing = movers.patiently(
+                    job.headway, () -> BackupListing.of(cluster, store, pin.snapshot(), movers.catalogTime()));
             if (order.clientSharesFolder()) {
                 job.awaitSighting(writer.mark());
             }

@@ -1,5 +1,6 @@
 package dev.weft.sql.io.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
@@ -11,13 +12,18 @@ import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.catalog.DroppedTable;
+import dev.weft.sql.tables.catalog.RecentMerge;
+import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.Lease;
 import dev.weft.training.model.Models;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * The rules by which a backup's records enter a catalog. They may be too many for one transaction, so they are first
@@ -66,7 +72,7 @@ final class RestoreRules {
         @Override
         public void clear(Transaction.Builder change) {
             REPLACED.forEach(change::deleteUnder);
-            DroppedTable.purgeAll(change);
+            change.deleteUnder(RecentMerge.PREFIX);
         }
     };
 
@@ -101,6 +107,7 @@ final class RestoreRules {
                 .deleteUnder(STAGED)
                 .put(STAGING, staging)
                 .build());
+        freeIds(catalog, lease, place, staging, records);
         for (List<Put> batch : batches(records)) {
             proceed(catalog, lease, place, staging, change -> {
                 batch.forEach(record -> change.put(STAGED + record.key(), new RawValue(record.json()), record.roots()));
@@ -111,6 +118,25 @@ final class RestoreRules {
             place.clear(change);
             return change.moveUnder(STAGED, "").delete(STAGING);
         });
+    }
+
+    /** A dropped table may be a later state of one in the backup. It takes another id, so that each has its own history. */
+    private static void freeIds(Catalog catalog, Lease lease, Place place, Staging staging, List<Put> records) {
+        Set<String> ids = records.stream()
+                .filter(record -> Tables.isRelationKey(record.key()))
+                .map(record ->
+                        Json.read(record.json(), JsonNode.class).path("id").asText())
+                .collect(Collectors.toSet());
+        Function<Snapshot, Optional<DroppedTable>> inTheWay = snapshot -> DroppedTable.tablesIn(snapshot).stream()
+                .filter(dropped -> ids.contains(dropped.table().id()))
+                .findFirst();
+        Snapshot seen;
+        do {
+            seen = proceed(catalog, lease, place, staging, change -> {
+                inTheWay.apply(change.snapshot()).ifPresent(dropped -> dropped.giveUpId(change));
+                return change;
+            });
+        } while (inTheWay.apply(seen).isPresent());
     }
 
     /** Deletes what a restore that broke off has staged, so that its files can be collected. */
@@ -146,9 +172,9 @@ final class RestoreRules {
                 .isPresent();
     }
 
-    private static void proceed(
+    private static Snapshot proceed(
             Catalog catalog, Lease lease, Place place, Staging staging, UnaryOperator<Transaction.Builder> step) {
-        catalog.update(snapshot -> {
+        return catalog.update(snapshot -> {
             Transaction.Builder change = lease.guard(place.requireFree(Transaction.on(snapshot)));
             if (!snapshot.get(STAGING, Staging.class).equals(Optional.of(staging))) {
                 throw new Overtaken();

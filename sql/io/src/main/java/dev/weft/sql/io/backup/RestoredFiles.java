@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
@@ -22,7 +24,6 @@ import dev.weft.store.backup.Movers;
 import io.airlift.log.Logger;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ final class RestoredFiles implements AutoCloseable {
     private static final int DELETIONS_MAX = 1000;
 
     /** Its root is a manifest whose children are the new files, and whose payload lists the old ones. */
-    private record Checkpoint(Instant madeAt, int fewestCopies) {}
+    private record Checkpoint(int fewestCopies) {}
 
     private final Catalog catalog;
     private final Store store;
@@ -131,7 +132,7 @@ final class RestoredFiles implements AutoCloseable {
                 FileRef root = store.writeManifest(lease, CopyPlacement.table(), manifest)
                         .ref();
                 catalog.update(snapshot -> lease.guard(Transaction.on(snapshot))
-                        .put(prefix + root, new Checkpoint(Instant.now(), fewestCopies()), List.of(root.toString()))
+                        .put(prefix + root, new Checkpoint(fewestCopies()), List.of(root.toString()))
                         .build());
                 unrecorded.clear();
             }
@@ -156,12 +157,11 @@ final class RestoredFiles implements AutoCloseable {
         };
     }
 
-    static void discardAbandoned(Catalog catalog, Instant now) {
-        List<String> old = catalog.latest().scan(PREFIX).stream()
-                .filter(entry -> entry.as(Checkpoint.class)
-                        .madeAt()
-                        .plus(ABANDONED_AFTER)
-                        .isBefore(now))
+    static void discardAbandoned(Catalog catalog) {
+        Snapshot latest = catalog.latest();
+        long abandoned = Ages.in(latest).lastRevisionAged(ABANDONED_AFTER);
+        List<String> old = latest.scan(PREFIX).stream()
+                .filter(entry -> entry.revision() <= abandoned)
                 .map(Entry::key)
                 .limit(DELETIONS_MAX)
                 .toList();

@@ -11,8 +11,15 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.catalog.DroppedTable;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableDefinition;
+import dev.weft.sql.tables.catalog.TableOperation;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.Lease;
 import dev.weft.testkit.MemoryCatalog;
+import io.trino.spi.connector.SchemaTableName;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.util.List;
@@ -41,9 +48,23 @@ final class RestoreRulesTest {
 
     @Test
     void theHistoryOfADroppedTableDoesNotJoinARestoredOneOfItsId() {
+        var name = new SchemaTableName("main", "orders");
+        var definition = new TableDefinition(List.of(), List.of(), List.of(), 1, Optional.of("orders"));
+        var table = new Relation.Table(
+                "id", 1, 0, 10, new TableVersion(1, Instant.EPOCH, TableOperation.CREATE, definition, List.of()));
+        catalog.update(snapshot -> Transaction.on(snapshot)
+                .put("dropped/1-1/" + Tables.key(name), table)
+                .build());
         put("table-version/id/7", "from after the backup");
-        restore(tuesday, () -> {});
-        assertThat(catalog.snapshot().scan("table-version/")).isEmpty();
+
+        var saved = new Put(Tables.key(name), Json.write(table), List.of());
+        restore(new BackupListing("old", 7, Instant.EPOCH, List.of(saved), Map.of()), () -> {});
+
+        assertThat(catalog.snapshot().scan("table-version/id/")).isEmpty();
+        String newId =
+                DroppedTable.tablesIn(catalog.snapshot()).getFirst().table().id();
+        assertThat(catalog.snapshot().get("table-version/%s/7".formatted(newId), String.class))
+                .hasValue("from after the backup");
     }
 
     /** Such a character takes twelve bytes in a transaction. */
@@ -207,7 +228,7 @@ final class RestoreRulesTest {
 
     /** All but the name of the original cluster, which every restore adds. */
     private Set<Put> contents() {
-        return Set.copyOf(BackupListing.of("new", catalog.snapshot(), Instant.EPOCH)
+        return Set.copyOf(BackupListing.of("new", null, catalog.snapshot(), Instant.EPOCH)
                 .without("lake/family")
                 .records());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Transaction;
@@ -23,7 +24,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -98,9 +98,12 @@ final class RestoresTest {
 
     @Test
     void itsFilesAreGivenUpAfterADay() throws Exception {
-        RestoredFiles.discardAbandoned(catalog, Instant.now());
+        catalog.update(snapshot -> Ages.advance(snapshot, Duration.ofDays(2)));
+        catalog.update(snapshot -> Ages.advance(snapshot, Duration.ofHours(23)));
+        RestoredFiles.discardAbandoned(catalog);
         assertThat(catalog.snapshot().scan("restore/")).isNotEmpty();
-        RestoredFiles.discardAbandoned(catalog, Instant.now().plus(Duration.ofDays(2)));
+        catalog.update(snapshot -> Ages.advance(snapshot, Duration.ofHours(1)));
+        RestoredFiles.discardAbandoned(catalog);
         assertThat(restore("")).endsWith("read: 5B).");
     }
 

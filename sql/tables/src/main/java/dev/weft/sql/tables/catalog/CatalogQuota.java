@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 /**
  * Keeps what users define from outgrowing the gateways, which hold the whole catalog in memory. Whatever makes the
  * catalog smaller always passes. Training's own commits are never asked, so a job is charged for them when it starts.
+ * Dropped tables have a {@link DroppedQuota} of their own.
  */
 public final class CatalogQuota {
     /**
@@ -35,9 +36,6 @@ public final class CatalogQuota {
      * write a snapshot.
      */
     private static final long BYTES_MAX = Heap.BYTES / 32;
-
-    /** The most that dropped tables may take besides. They are charged to nobody, and the oldest go when there are more. */
-    public static final long DROPPED_BYTES_MAX = BYTES_MAX / 8;
 
     private static final long RECORD_BYTES_MAX = 1 << 20;
     private static final int KEY_LENGTH_MAX = 2048;
@@ -67,6 +65,7 @@ public final class CatalogQuota {
         written.forEach(entry -> requireModest(entry, before.get(entry.key())));
         Map<String, Long> toCome = ModelFootprint.bytesToCome(after);
         long total = bytes(after.scan(""))
+                - size(DroppedTable.allIn(after).stream().flatMap(dropped -> dropped.parts(after)))
                 + toCome.values().stream().mapToLong(Long::longValue).sum();
         if (total > BYTES_MAX) {
             throw refusal("The catalog is full, with %s of definitions".formatted(succinctBytes(total)));
@@ -84,14 +83,6 @@ public final class CatalogQuota {
                 }
             });
         }
-    }
-
-    /** What a dropped table takes in the catalog, with its rights and its earlier versions. */
-    public static long bytesOf(Snapshot snapshot, DroppedTable dropped) {
-        return size(entries(snapshot, Stream.of(dropped.key(), Rights.key(dropped.key()))).stream())
-                + (dropped.relation() instanceof Relation.Table table
-                        ? bytes(snapshot.scan(Tables.historyPrefix(table)))
-                        : 0);
     }
 
     private static void requireModest(Entry entry, Optional<Entry> old) {
@@ -145,7 +136,7 @@ public final class CatalogQuota {
         return size(entries.stream().filter(entry -> !DroppedTable.owns(entry.key())));
     }
 
-    private static long size(Stream<Entry> entries) {
+    static long size(Stream<Entry> entries) {
         return entries.mapToLong(entry -> RECORD_OVERHEAD_BYTES
                         + entry.key().length()
                         + entry.json().length())

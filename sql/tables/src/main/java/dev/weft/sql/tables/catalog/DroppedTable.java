@@ -1,30 +1,56 @@
 package dev.weft.sql.tables.catalog;
 
+import com.google.common.collect.Streams;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.UnknownFormat;
+import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Lease;
+import dev.weft.store.Store;
 import io.trino.spi.connector.SchemaTableName;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A table that can be brought back. Its record and its rights have moved under a prefix that says when it was dropped,
- * and its history has stayed where it was.
+ * and its history has stayed where it was. If that takes much of the catalog, it is then {@linkplain #shelve shelved}.
  *
  * @param revision the catalog's revision when it was dropped
- * @param relation may also be a view of a dropped schema, which is not brought back
+ * @param relation may also be a view of a dropped schema, which is not brought back. A shelved table lacks its definition
  */
 public record DroppedTable(String key, SchemaTableName name, long revision, Instant droppedAt, Relation relation) {
+    /** A table that takes no more of the catalog is not worth shelving. */
+    public static final long SMALL_BYTES = 2048;
+
+    private static final TableDefinition NO_DEFINITION =
+            new TableDefinition(List.of(), List.of(), List.of(), 1, Optional.empty());
     private static final Pattern KEY = Pattern.compile(Rights.DROPPED + "(\\d+)-(\\d+)/(.*)", Pattern.DOTALL);
 
+    /** The content of the file that holds a shelved table's definition. */
+    private record Shelved(int format, TableDefinition definition) {
+        static final int FORMAT = 1;
+    }
+
     /** What a transaction puts before the keys of the tables that it drops. */
-    static String prefix(Transaction.Builder change, Instant now) {
-        return Rights.DROPPED + "%019d-%d/".formatted(change.snapshot().revision(), now.toEpochMilli());
+    static String prefix(Transaction.Builder change) {
+        return Rights.DROPPED
+                + "%019d-%d/"
+                        .formatted(
+                                change.snapshot().revision(),
+                                change.commitDate().toEpochMilli());
     }
 
     /** Whether a key is that of a dropped table, or of its rights. */
@@ -35,6 +61,13 @@ public record DroppedTable(String key, SchemaTableName name, long revision, Inst
     /** All of them, in the order in which they were dropped. */
     public static List<DroppedTable> allIn(Snapshot snapshot) {
         return snapshot.scan(Rights.DROPPED).stream().map(DroppedTable::of).toList();
+    }
+
+    /** Those that are no views. */
+    public static List<DroppedTable> tablesIn(Snapshot snapshot) {
+        return allIn(snapshot).stream()
+                .filter(dropped -> dropped.relation instanceof Relation.Table)
+                .toList();
     }
 
     private static DroppedTable of(Entry entry) {
@@ -58,10 +91,80 @@ public record DroppedTable(String key, SchemaTableName name, long revision, Inst
         });
     }
 
-    /** Deletes all that is left of dropped tables in a catalog that has no others. A restore must, since its tables may have their ids. */
-    public static void purgeAll(Transaction.Builder change) {
-        List.of(Rights.DROPPED, Rights.key(Rights.DROPPED), Tables.HISTORY, TableHistory.PAGES, RecentMerge.PREFIX)
-                .forEach(change::deleteUnder);
+    /** Whether it has been seen to lie dropped for so long. */
+    public boolean hasOutlived(Snapshot snapshot, Duration retention) {
+        return snapshot.get(key).orElseThrow().revision() <= Ages.in(snapshot).lastRevisionAged(retention);
+    }
+
+    /** What it takes in the catalog, with its rights and its earlier versions. */
+    public long bytesIn(Snapshot snapshot) {
+        Stream<Entry> own = Stream.of(key, Rights.key(key)).flatMap(name -> snapshot.get(name).stream());
+        return CatalogQuota.size(Stream.concat(own, parts(snapshot)));
+    }
+
+    /** The records that belong to it by its id. */
+    Stream<Entry> parts(Snapshot snapshot) {
+        return relation instanceof Relation.Table table
+                ? TableHistory.prefixes(table).stream().flatMap(prefix -> snapshot.scan(prefix).stream())
+                : Stream.empty();
+    }
+
+    public boolean isShelved() {
+        return table().current().definition().equals(NO_DEFINITION);
+    }
+
+    /** Moves its definition into a file. The records of its earlier versions rely on that, so they must be gone by then. */
+    public void shelve(Transaction.Builder change, Store store, Lease lease) {
+        Relation.Table table = table();
+        byte[] content = Json.pack(new Shelved(Shelved.FORMAT, table.current().definition()));
+        FileRef file = store.write(lease, CopyPlacement.table().byKey(table.id().hashCode()), ByteBuffer.wrap(content))
+                .ref();
+        rewrite(change, table.id(), NO_DEFINITION)
+                .put(TableHistory.definitionKey(table), file, FileRef.names(List.of(file)));
+    }
+
+    /** The table as it was dropped. */
+    public Relation.Table whole(Snapshot snapshot, Store store) {
+        if (!isShelved()) {
+            return table();
+        }
+        FileRef file =
+                snapshot.get(TableHistory.definitionKey(table()), FileRef.class).orElseThrow();
+        Shelved shelved = Json.unpack(store.readAll(file), Shelved.class);
+        UnknownFormat.check("A dropped table's definition", shelved.format(), Shelved.FORMAT);
+        return with(table().id(), shelved.definition());
+    }
+
+    /** Gives it a new id, and so leaves its own to a table that is restored. */
+    public void giveUpId(Transaction.Builder change) {
+        String id = UUID.randomUUID().toString();
+        TableDefinition definition = table().current().definition();
+        Streams.forEachPair(
+                TableHistory.prefixes(table()).stream(),
+                TableHistory.prefixes(with(id, definition)).stream(),
+                change::moveUnder);
+        rewrite(change, id, definition);
+    }
+
+    private Transaction.Builder rewrite(Transaction.Builder change, String id, TableDefinition definition) {
+        return change.requireUnchanged(key)
+                .put(key, with(id, definition), table().current().rootNames());
+    }
+
+    private Relation.Table with(String id, TableDefinition definition) {
+        Relation.Table table = table();
+        TableVersion last = table.current();
+        return new Relation.Table(
+                id,
+                table.definedAt(),
+                table.changedAt(),
+                table.keepVersions(),
+                new TableVersion(last.number(), last.committedAt(), last.operation(), definition, last.roots()));
+    }
+
+    /** Its record, if it is no view. */
+    public Relation.Table table() {
+        return (Relation.Table) relation;
     }
 
     /** Deletes it for good. */

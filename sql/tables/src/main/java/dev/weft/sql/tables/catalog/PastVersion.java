@@ -8,8 +8,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
-/** A version that is no longer a table's current one. */
-public record PastVersion(TableVersion version, Instant replacedAt) {
+/**
+ * A version that is no longer a table's current one.
+ *
+ * @param replacedIn a revision of the catalog by which it had been replaced, from which its age counts
+ */
+public record PastVersion(TableVersion version, Instant replacedAt, long replacedIn) {
     /**
      * Its record in the catalog.
      *
@@ -24,10 +28,21 @@ public record PastVersion(TableVersion version, Instant replacedAt) {
             Optional<TableDefinition> definition,
             List<Subtree> roots,
             Optional<Instant> replacedAt) {
-        PastVersion before(TableVersion next) {
+        static Stored of(TableVersion version, Instant replacedAt, boolean withDefinition) {
+            return new Stored(
+                    version.number(),
+                    version.committedAt(),
+                    version.operation(),
+                    withDefinition ? Optional.of(version.definition()) : Optional.empty(),
+                    version.roots(),
+                    Optional.of(replacedAt));
+        }
+
+        PastVersion before(TableVersion next, long revision) {
             return new PastVersion(
                     new TableVersion(number, committedAt, operation, definition.orElse(next.definition()), roots),
-                    replacedAt.orElse(next.committedAt()));
+                    replacedAt.orElse(next.committedAt()),
+                    revision);
         }
     }
 
@@ -37,16 +52,10 @@ public record PastVersion(TableVersion version, Instant replacedAt) {
 
     /** A record of it that can be read without any other. */
     public Entry standingAlone(Relation.Table table) {
-        return new Entry(Tables.historyKey(table, number()), Json.write(stored(true)), 0, version.rootNames());
-    }
-
-    Stored stored(boolean withDefinition) {
-        return new Stored(
-                number(),
-                version.committedAt(),
-                version.operation(),
-                withDefinition ? Optional.of(version.definition()) : Optional.empty(),
-                version.roots(),
-                Optional.of(replacedAt));
+        return new Entry(
+                Tables.historyKey(table, number()),
+                Json.write(Stored.of(version, replacedAt, true)),
+                0,
+                version.rootNames());
     }
 }

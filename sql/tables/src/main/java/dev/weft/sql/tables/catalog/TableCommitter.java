@@ -27,7 +27,6 @@ import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -153,7 +152,6 @@ public final class TableCommitter {
                     name,
                     table,
                     operation,
-                    Instant.now(),
                     table.current().definition(),
                     roots);
         });
@@ -304,7 +302,6 @@ public final class TableCommitter {
                             name,
                             table,
                             TableOperation.CHANGE,
-                            Instant.now(),
                             old.definition(),
                             roots);
                 }
@@ -324,13 +321,7 @@ public final class TableCommitter {
             Table table = TableRules.stillThere(change.snapshot(), name, seen);
             rows.set(table.current().rows());
             TableRules.commit(
-                    change,
-                    name,
-                    table,
-                    TableOperation.DELETE,
-                    Instant.now(),
-                    table.current().definition(),
-                    List.of());
+                    change, name, table, TableOperation.DELETE, table.current().definition(), List.of());
         });
         return rows.get();
     }
@@ -349,7 +340,6 @@ public final class TableCommitter {
                     name,
                     table,
                     TableOperation.ALTER,
-                    Instant.now(),
                     definition,
                     table.current().roots());
         });
@@ -362,7 +352,11 @@ public final class TableCommitter {
                 0,
                 empty.keepVersions(),
                 new TableVersion(
-                        1, Instant.now(), TableOperation.CREATE, empty.current().definition(), roots));
+                        1,
+                        empty.current().committedAt(),
+                        TableOperation.CREATE,
+                        empty.current().definition(),
+                        roots));
     }
 
     private TreeWriter writer(Table table, Lease lease) {

@@ -1,20 +1,20 @@
 package dev.weft.sql.tables.catalog;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.store.FileRef;
+import dev.weft.store.LostFileException;
 import dev.weft.store.Store;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,7 +25,7 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
 
     private record Pages(List<HistoryPage> pages) {
         List<String> roots() {
-            return FileRef.names(pages.stream().map(HistoryPage::file).toList());
+            return FileRef.names(pages.stream().flatMap(HistoryPage::roots).toList());
         }
     }
 
@@ -34,45 +34,75 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
         return PAGES + table.id() + "/pages";
     }
 
-    /** The records as a backup holds them: with the versions that {@code keep_versions} counts, but without the pages that are kept only for a time. */
-    public static List<Entry> backedUp(Snapshot snapshot) {
-        Map<String, Table> live = Maps.uniqueIndex(Tables.all(snapshot).values(), Table::id);
-        return snapshot.scan("").stream()
-                .flatMap(record -> backedUp(record, live).stream())
+    /** The key of the record that names the file with a dropped table's definition. */
+    static String definitionKey(Table table) {
+        return PAGES + table.id() + "/definition";
+    }
+
+    /** The prefixes of all records of a table's history. */
+    static List<String> prefixes(Table table) {
+        return List.of(Tables.historyPrefix(table), PAGES + table.id() + "/");
+    }
+
+    /** The records as a backup holds them: without dropped tables, and with only the versions that {@code keep_versions} counts. */
+    public static List<Entry> backedUp(Store store, Snapshot snapshot) {
+        Stream<Entry> counted = Tables.all(snapshot).values().stream()
+                .flatMap(table -> new TableHistory(
+                                store, snapshot, table, HistoryHorizon.of(table, snapshot, Duration.ZERO))
+                        .keptRecords());
+        Stream<Entry> others = snapshot.scan("").stream()
+                .filter(record ->
+                        Stream.of(PAGES, Tables.HISTORY, RecentMerge.PREFIX).noneMatch(record.key()::startsWith))
+                .filter(record -> !DroppedTable.owns(record.key()));
+        return Stream.concat(counted, others)
+                .sorted(Comparator.comparing(Entry::key))
                 .toList();
     }
 
-    private static Optional<Entry> backedUp(Entry record, Map<String, Table> live) {
-        String key = record.key();
-        if (key.startsWith(PAGES) || key.startsWith(Tables.HISTORY)) {
-            return Optional.ofNullable(live.get(key.substring(key.indexOf('/') + 1, key.lastIndexOf('/'))))
-                    .flatMap(table -> key.startsWith(PAGES) ? countedPages(record, table) : Optional.of(record));
-        }
-        return Optional.of(record).filter(_ -> !key.startsWith(RecentMerge.PREFIX) && !DroppedTable.owns(key));
+    /** The pages name no revisions, which would mean nothing in another cluster. */
+    private Stream<Entry> keptRecords() {
+        var kept = new Pages(pages().stream()
+                .filter(horizon::keeps)
+                .map(page -> cut(page).withReplacedIn(0))
+                .toList());
+        return Stream.concat(
+                snapshot
+                        .get(pagesKey(table))
+                        .filter(_ -> !kept.pages().isEmpty())
+                        .map(record -> new Entry(record.key(), Json.write(kept), record.revision(), kept.roots()))
+                        .stream(),
+                snapshot.scan(Tables.historyPrefix(table)).stream()
+                        .filter(record -> horizon.keeps(
+                                record.as(PastVersion.Stored.class).number(), record.revision())));
     }
 
-    private static Optional<Entry> countedPages(Entry record, Table table) {
-        var counted = HistoryHorizon.of(table, Instant.EPOCH, Duration.ZERO);
-        var some = new Pages(record.as(Pages.class).pages().stream()
-                .filter(page -> counted.keeps(page.last(), page.until()))
-                .toList());
-        return some.pages().isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Entry(record.key(), Json.write(some), record.revision(), some.roots()));
+    /** A page that has a version to keep, without those before that if it can be. No file is written. */
+    public HistoryPage cut(HistoryPage page) {
+        if (horizon.keeps(page.first(), page.replacedIn() - page.revisions())) {
+            return page;
+        }
+        try {
+            return HistoryPage.withoutFile(page.read(store).stream()
+                            .dropWhile(past -> !horizon.keeps(past))
+                            .toList())
+                    .orElse(page);
+        } catch (LostFileException _) {
+            // An earlier backup may have it.
+            return page;
+        }
     }
 
     /** Deletes all of a table's earlier versions. */
     public static void forget(Transaction.Builder change, Table table) {
-        change.deleteUnder(Tables.historyPrefix(table)).delete(pagesKey(table));
+        prefixes(table).forEach(change::deleteUnder);
     }
 
     /** The versions that have records in the catalog, oldest first, whether they are kept or not. */
     public List<PastVersion> recorded() {
         List<PastVersion> versions = new ArrayList<>();
         TableVersion next = table.current();
-        for (PastVersion.Stored stored : snapshot.scan(Tables.historyPrefix(table), PastVersion.Stored.class)
-                .reversed()) {
-            versions.add(stored.before(next));
+        for (Entry record : snapshot.scan(Tables.historyPrefix(table)).reversed()) {
+            versions.add(record.as(PastVersion.Stored.class).before(next, record.revision()));
             next = versions.getLast().version();
         }
         return versions.reversed();
@@ -80,7 +110,10 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
 
     /** The pages, oldest first. */
     public List<HistoryPage> pages() {
-        return snapshot.get(pagesKey(table), Pages.class).map(Pages::pages).orElse(List.of());
+        return snapshot.get(pagesKey(table)).stream()
+                .flatMap(record -> record.as(Pages.class).pages().stream()
+                        .map(page -> page.replacedIn() == 0 ? page.withReplacedIn(record.revision()) : page))
+                .toList();
     }
 
     /** Records other pages, and deletes the records of some versions, provided that the history is still as it is here. */
@@ -101,8 +134,7 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
 
     /** The versions that are kept, oldest first. A page is read only when its turn comes. */
     public Stream<PastVersion> kept() {
-        return Stream.concat(paged(page -> horizon.keeps(page.last(), page.until())), recorded().stream())
-                .filter(horizon::keeps);
+        return Stream.concat(paged(horizon::keeps), recorded().stream()).filter(horizon::keeps);
     }
 
     /** The oldest version that can be read, which may be the current one. */
@@ -111,29 +143,28 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
     }
 
     public Optional<PastVersion> numbered(long number) {
-        return find(page -> page.first() <= number && number <= page.last(), past -> past.number() == number);
-    }
-
-    /** The number of the version that was current at a moment. Times count to the millisecond, as they are shown. */
-    public OptionalLong numberAt(long epochMillis) {
-        if (table.current().committedAt().toEpochMilli() <= epochMillis) {
-            return OptionalLong.of(table.current().number());
-        }
-        BiPredicate<Instant, Instant> spans =
-                (from, until) -> from.toEpochMilli() <= epochMillis && epochMillis < until.toEpochMilli();
-        return find(
-                        page -> spans.test(page.from(), page.until()),
-                        past -> spans.test(past.version().committedAt(), past.replacedAt()))
-                .stream()
-                .mapToLong(PastVersion::number)
-                .findFirst();
-    }
-
-    private Optional<PastVersion> find(Predicate<HistoryPage> where, Predicate<PastVersion> wanted) {
-        return Stream.concat(recorded().stream(), paged(where))
-                .filter(wanted)
+        return Stream.concat(
+                        recorded().stream(),
+                        paged(page -> page.first() <= number && number <= page.last() && horizon.keeps(page)))
+                .filter(past -> past.number() == number)
                 .findFirst()
                 .filter(horizon::keeps);
+    }
+
+    /**
+     * The kept versions whose dates enclose a moment, oldest first. There are several only if a clock was set back. The
+     * current version counts as never replaced, and times count to the millisecond, as they are shown.
+     */
+    public List<PastVersion> around(Instant moment) {
+        Instant end = moment.plusMillis(1);
+        BiPredicate<Instant, Instant> spans = (from, until) -> from.isBefore(end) && !until.isBefore(end);
+        return Streams.concat(
+                        paged(page -> page.unordered() || spans.test(page.from(), page.until())),
+                        recorded().stream(),
+                        Stream.of(new PastVersion(table.current(), Instant.MAX, Long.MAX_VALUE)))
+                .filter(past -> spans.test(past.version().committedAt(), past.replacedAt()))
+                .filter(horizon::keeps)
+                .toList();
     }
 
     private Stream<PastVersion> paged(Predicate<HistoryPage> where) {

@@ -5,7 +5,6 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.StandardErrorCode.SCHEMA_NOT_EMPTY;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 
-import com.google.common.collect.Comparators;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -18,7 +17,6 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaNotFoundException;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +42,7 @@ public final class TableRules {
         Rights.begin(change, Tables.schemaKey(schema), owner, change.snapshot());
     }
 
-    public static void dropSchema(Transaction.Builder change, String schema, boolean cascade, Instant now) {
+    public static void dropSchema(Transaction.Builder change, String schema, boolean cascade) {
         removeSchema(change, schema);
         Collection<Relation> contents =
                 Tables.relations(change.snapshot(), schema).values();
@@ -52,7 +50,7 @@ public final class TableRules {
             throw new TrinoException(SCHEMA_NOT_EMPTY, "Schema '%s' is not empty".formatted(schema));
         }
         // Naming each record could make the transaction too large.
-        String dropped = DroppedTable.prefix(change, now) + Tables.prefix(schema);
+        String dropped = DroppedTable.prefix(change) + Tables.prefix(schema);
         Rights.moveUnder(change.moveUnder(Tables.prefix(schema), dropped), Tables.prefix(schema), dropped);
     }
 
@@ -67,19 +65,21 @@ public final class TableRules {
 
     public static void createTable(Transaction.Builder change, SchemaTableName name, Table created, boolean replace) {
         requireSchema(change, name);
-        change.requireUnchanged(Tables.key(name));
         switch (Tables.relation(change.snapshot(), name).orElse(null)) {
-            case null -> change.put(Tables.key(name), created, created.current().rootNames());
+            case null ->
+                store(
+                        change,
+                        name,
+                        new Table(
+                                created.id(),
+                                1,
+                                0,
+                                created.keepVersions(),
+                                dated(change, 1, TableOperation.CREATE, created)));
             case Table old
             when replace -> {
-                TableVersion first = created.current();
                 long number = old.current().number() + 1;
-                TableVersion next = new TableVersion(
-                        number,
-                        notBefore(old, first.committedAt()),
-                        TableOperation.REPLACE,
-                        first.definition(),
-                        first.roots());
+                TableVersion next = dated(change, number, TableOperation.REPLACE, created);
                 succeed(change, name, old, new Table(old.id(), number, 0, created.keepVersions(), next));
             }
             default -> throw exists(name);
@@ -114,11 +114,10 @@ public final class TableRules {
             SchemaTableName name,
             Table table,
             TableOperation operation,
-            Instant now,
             TableDefinition definition,
             List<Subtree> roots) {
         TableVersion next =
-                new TableVersion(table.current().number() + 1, notBefore(table, now), operation, definition, roots);
+                new TableVersion(table.current().number() + 1, change.commitDate(), operation, definition, roots);
         long changedAt = operation.changesRows() ? next.number() : table.changedAt();
         succeed(change, name, table, new Table(table.id(), table.definedAt(), changedAt, table.keepVersions(), next));
     }
@@ -153,15 +152,20 @@ public final class TableRules {
         Rights.end(change.delete(existing(change, name).key()), Tables.key(name));
     }
 
-    public static void dropTable(Transaction.Builder change, SchemaTableName name, Instant now) {
+    public static void dropTable(Transaction.Builder change, SchemaTableName name) {
         Entry entry = existing(change, name);
-        String dropped = DroppedTable.prefix(change, now) + entry.key();
+        String dropped = DroppedTable.prefix(change) + entry.key();
         change.delete(entry.key()).put(dropped, entry.as(Relation.class), entry.roots());
         Rights.move(change, entry.key(), dropped);
     }
 
-    /** Brings a table back with its history and its grants. If its owner is gone, the given user becomes that. */
-    public static void undrop(Transaction.Builder change, DroppedTable dropped, SchemaTableName name, String user) {
+    /**
+     * Brings a table back with its history and its grants. If its owner is gone, the given user becomes that.
+     *
+     * @param whole as {@link DroppedTable#whole} gives it
+     */
+    public static void undrop(
+            Transaction.Builder change, DroppedTable dropped, Table whole, SchemaTableName name, String user) {
         requireSchema(change, name);
         if (Tables.relation(change.snapshot(), name).isPresent()) {
             throw new TrinoException(
@@ -171,8 +175,9 @@ public final class TableRules {
         Entry entry = change.snapshot().get(dropped.key()).orElseThrow();
         change.requireUnchanged(entry.key())
                 .delete(entry.key())
+                .delete(TableHistory.definitionKey(whole))
                 .requireAbsent(Tables.key(name))
-                .put(Tables.key(name), dropped.relation(), entry.roots());
+                .put(Tables.key(name), whole, entry.roots());
         Rights.move(
                 change,
                 entry.key(),
@@ -180,9 +185,14 @@ public final class TableRules {
                 dropped.owner(change.snapshot()).or(() -> Optional.of(user)));
     }
 
-    /** The gateways' clocks may differ, but a table's versions must be in the order of their times. */
-    private static Instant notBefore(Table table, Instant now) {
-        return Comparators.max(now, table.current().committedAt());
+    private static TableVersion dated(
+            Transaction.Builder change, long number, TableOperation operation, Table created) {
+        return new TableVersion(
+                number,
+                change.commitDate(),
+                operation,
+                created.current().definition(),
+                created.current().roots());
     }
 
     private static void succeed(Transaction.Builder change, SchemaTableName name, Table old, Table next) {
@@ -190,7 +200,7 @@ public final class TableRules {
         boolean redefined = !replaced.definition().equals(next.current().definition());
         change.put(
                 Tables.historyKey(old, replaced.number()),
-                new PastVersion(replaced, next.current().committedAt()).stored(redefined),
+                PastVersion.Stored.of(replaced, next.current().committedAt(), redefined),
                 replaced.rootNames());
         store(change, name, next);
     }

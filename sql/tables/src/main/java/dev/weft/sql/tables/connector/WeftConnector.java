@@ -97,7 +97,7 @@ public final class WeftConnector implements Connector {
                 scopes,
                 List.copyOf(providers),
                 List.copyOf(functions),
-                new TableListings(store, manifestTree, retention));
+                new TableListings(node.catalog(), store, manifestTree, retention));
         this.scans = new Scans(handleResolver, node.membership(), hosts, store, manifestTree, executor);
         this.sinks = new Sinks(
                 store,

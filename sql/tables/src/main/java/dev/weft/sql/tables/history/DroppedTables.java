@@ -17,13 +17,12 @@ import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedTable;
-import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.store.Store;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** The table {@code system.dropped_tables}, and the statement {@code UNDROP TABLE}. */
-public record DroppedTables(Catalog catalog, Access access, Duration retention) implements Extension, SystemTables {
+public record DroppedTables(Catalog catalog, Store store, Access access, Duration retention)
+        implements Extension, SystemTables {
     private static final List<ColumnMetadata> COLUMNS = List.of(
             new ColumnMetadata("table_schema", VARCHAR),
             new ColumnMetadata("table_name", VARCHAR),
@@ -76,24 +76,26 @@ public record DroppedTables(Catalog catalog, Access access, Duration retention) 
     /** The tables that a user managed when they were dropped, oldest first. */
     List<DroppedTable> restorableBy(Permissions permissions) {
         Snapshot snapshot = permissions.snapshot();
-        return DroppedTable.allIn(snapshot).stream()
-                .filter(dropped -> dropped.relation() instanceof Relation.Table
-                        && !retention.isZero()
-                        && dropped.droppedAt().plus(retention).isAfter(Instant.now()))
+        return DroppedTable.tablesIn(snapshot).stream()
+                .filter(dropped -> !dropped.hasOutlived(snapshot, retention))
                 .filter(dropped -> {
                     Rights schema =
                             Rights.of(snapshot, Tables.schemaKey(dropped.name().getSchemaName()));
+                    // A whole restore replaces the users, and leaves earlier drops without rights.
+                    boolean hasRights = snapshot.get(Rights.key(dropped.key())).isPresent();
                     return permissions.isAdministrator()
                             || dropped.owner(snapshot)
                                     .map(Accounts::userOf)
                                     .equals(Optional.of(Accounts.userOf(permissions.user())))
-                            || (schema.isOwnedBy(permissions.user()) && schema.since() < dropped.revision());
+                            || (hasRights
+                                    && schema.isOwnedBy(permissions.user())
+                                    && schema.since() < dropped.revision());
                 })
                 .toList();
     }
 
     private static List<Object> row(DroppedTable dropped) {
-        TableVersion last = ((Relation.Table) dropped.relation()).current();
+        TableVersion last = dropped.table().current();
         return List.of(
                 dropped.name().getSchemaName(),
                 dropped.name().getTableName(),

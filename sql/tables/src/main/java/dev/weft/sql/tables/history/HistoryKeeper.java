@@ -8,7 +8,7 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.sql.tables.catalog.CatalogQuota;
+import dev.weft.cluster.membership.Member;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
 import dev.weft.sql.tables.catalog.HistoryPage;
@@ -19,36 +19,38 @@ import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
 import dev.weft.store.UnreadableFileException;
 import io.airlift.log.Logger;
+import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** On the leading gateway, moves tables' earlier versions from the catalog into pages, and lets go of versions and dropped tables whose time is up. */
 public final class HistoryKeeper {
     private static final Logger LOG = Logger.get(HistoryKeeper.class);
 
     private static final Duration ROOM_KNOWN_FOR = Duration.ofSeconds(3);
-    private static final int PAGE_VERSIONS_MAX = 2048;
-    private static final int PAGE_TEXT_BYTES_MAX = 1 << 20;
     private static final int PURGES_AT_ONCE = 64;
+    private static final int SHELVED_IN_A_ROUND_MAX = 256;
 
     private final Catalog catalog;
     private final Store store;
-    private final InstantSource clock;
-    private final Supplier<Duration> retention;
+    private final Duration promised;
+    private final Supplier<Duration> affordable;
 
-    HistoryKeeper(Catalog catalog, Store store, InstantSource clock, Supplier<Duration> retention) {
+    /** @param affordable as much of the promised retention as there is room for */
+    HistoryKeeper(Catalog catalog, Store store, Duration promised, Supplier<Duration> affordable) {
         this.catalog = catalog;
         this.store = store;
-        this.clock = clock;
-        this.retention = retention;
+        this.promised = promised;
+        this.affordable = affordable;
     }
 
     public static Registration start(Catalog catalog, Store store, Duration retention) {
@@ -56,123 +58,167 @@ public final class HistoryKeeper {
         Supplier<Duration> affordable = Suppliers.memoizeWithExpiration(
                 () -> retention.isZero()
                         ? retention
-                        : room.affordable(store.status().nodes()),
+                        : room.affordable(store.status().nodes(), storingIn(catalog.latest())),
                 ROOM_KNOWN_FOR);
-        var clock = new CautiousClock(InstantSource.system(), System::nanoTime);
-        var keeper = new HistoryKeeper(catalog, store, clock, affordable);
+        var keeper = new HistoryKeeper(catalog, store, retention, affordable);
         return BackgroundLoop.start("table-history", () -> Tables.pauseBetweenVisits(catalog.latest()), () -> {
-            // A gateway that does not lead must not save up the right to a jump.
-            var _ = clock.instant();
             if (catalog.isLeader()) {
                 unlessOutOfReach(keeper::round);
             }
         });
     }
 
-    void round() {
-        Snapshot snapshot = catalog.latest();
-        List<DroppedTable> dropped = DroppedTable.allIn(snapshot);
-        for (List<DroppedTable> batch : Lists.partition(overdue(snapshot, dropped), PURGES_AT_ONCE)) {
-            commit(snapshot, change -> batch.forEach(table -> table.purge(change)));
-        }
-        List<TableHistory> histories = Tables.all(snapshot).values().stream()
-                .map(table -> new TableHistory(
-                        store, snapshot, table, HistoryHorizon.of(table, clock.instant(), retention.get())))
-                .toList();
-        limitVersions(histories);
-        histories.forEach(history -> unlessOutOfReach(() -> tend(history)));
+    private static Set<String> storingIn(Snapshot snapshot) {
+        return Member.allIn(snapshot).stream()
+                .filter(Member::computes)
+                .map(Member::id)
+                .collect(Collectors.toSet());
     }
 
-    private List<DroppedTable> overdue(Snapshot snapshot, List<DroppedTable> dropped) {
+    void round() {
+        Snapshot snapshot = catalog.latest();
         List<DroppedTable> overdue = new ArrayList<>();
-        long bytes = 0;
-        for (DroppedTable table : dropped.reversed()) {
-            bytes += CatalogQuota.bytesOf(snapshot, table);
-            Duration kept = retention.get();
-            if (table.relation() instanceof Relation.View
-                    || bytes > CatalogQuota.DROPPED_BYTES_MAX
-                    || kept.isZero()
-                    || table.droppedAt().plus(kept).isBefore(clock.instant())) {
-                overdue.add(table);
+        List<DroppedTable> staying = new ArrayList<>();
+        for (DroppedTable dropped : DroppedTable.allIn(snapshot)) {
+            boolean goes =
+                    dropped.relation() instanceof Relation.View || dropped.hasOutlived(snapshot, affordable.get());
+            (goes ? overdue : staying).add(dropped);
+        }
+        Lists.partition(overdue, PURGES_AT_ONCE).forEach(batch -> purge(snapshot, batch));
+        List<Named> live = Tables.all(snapshot).entrySet().stream()
+                .map(table -> historyOf(table.getKey(), table.getValue(), snapshot))
+                .toList();
+        limitVersions(live);
+        limitVersions(staying.stream()
+                .map(dropped -> historyOf(dropped.name(), dropped.table(), snapshot))
+                .toList());
+        live.forEach(table -> unlessOutOfReach(() -> tend(table)));
+        shelve(snapshot, staying);
+    }
+
+    private record Named(SchemaTableName name, TableHistory history) {}
+
+    private Named historyOf(SchemaTableName name, Relation.Table table, Snapshot snapshot) {
+        return new Named(
+                name, new TableHistory(store, snapshot, table, HistoryHorizon.of(table, snapshot, affordable.get())));
+    }
+
+    private void purge(Snapshot snapshot, List<DroppedTable> batch) {
+        Transaction.Builder change = Transaction.on(snapshot);
+        batch.forEach(dropped -> dropped.purge(change));
+        commit(
+                change,
+                batch.stream()
+                        .filter(dropped -> dropped.relation() instanceof Relation.Table
+                                && !dropped.hasOutlived(snapshot, promised))
+                        .map(dropped -> "the dropped table " + dropped.name())
+                        .toList());
+    }
+
+    private void shelve(Snapshot snapshot, List<DroppedTable> staying) {
+        List<DroppedTable> large = staying.stream()
+                .filter(dropped -> !dropped.isShelved() && dropped.bytesIn(snapshot) > DroppedTable.SMALL_BYTES)
+                .limit(SHELVED_IN_A_ROUND_MAX)
+                .toList();
+        if (!large.isEmpty()) {
+            try (OpenLease open = store.openLease("the records of dropped tables")) {
+                large.forEach(dropped -> shelve(snapshot, dropped, open.lease()));
             }
         }
-        return overdue;
+    }
+
+    private void shelve(Snapshot snapshot, DroppedTable dropped, Lease lease) {
+        var history = new TableHistory(store, snapshot, dropped.table(), HistoryHorizon.ALL);
+        HistoryPlan plan = HistoryPlan.ofShelving(history);
+        Transaction.Builder change = lease.guard(Transaction.on(snapshot)).requireUnchanged(dropped.key());
+        history.replace(change, new PageWriter(history, lease).write(plan), plan.toPage());
+        if (plan.toPage().size() == history.recorded().size()) {
+            dropped.shelve(change, store, lease);
+        }
+        commit(change, List.of());
     }
 
     /** If there are too many versions in all, the longest history loses its oldest page. */
-    private void limitVersions(List<TableHistory> histories) {
-        ToLongFunction<TableHistory> length = history ->
-                history.pages().stream().mapToLong(HistoryPage::versions).sum();
-        if (histories.stream().mapToLong(length).sum() > HistoryRoom.VERSIONS_MAX) {
-            histories.stream()
-                    .filter(history -> history.pages().stream()
-                            .anyMatch(page -> page.last() < history.horizon().oldestCounted()))
+    private void limitVersions(List<Named> tables) {
+        ToLongFunction<Named> length = table ->
+                table.history.pages().stream().mapToLong(HistoryPage::versions).sum();
+        if (tables.stream().mapToLong(length).sum() > HistoryRoom.VERSIONS_MAX) {
+            tables.stream()
+                    .filter(table -> table.history.pages().stream()
+                            .anyMatch(page ->
+                                    page.last() < table.history.horizon().oldestCounted()))
                     .max(Comparator.comparingLong(length))
-                    .ifPresent(longest -> commit(
-                            longest.snapshot(),
-                            change -> longest.replace(
-                                    change, longest.pages().stream().skip(1).toList(), List.of())));
+                    .ifPresent(longest -> replace(
+                            longest,
+                            Transaction.on(longest.history.snapshot()),
+                            longest.history.pages().stream().skip(1).toList(),
+                            List.of()));
         }
     }
 
-    private void tend(TableHistory history) {
-        HistoryPlan plan = HistoryPlan.of(history, retention.get());
-        if (plan.writes()) {
-            try (OpenLease open = store.openLease("the history of a table")) {
-                List<HistoryPage> pages = writePages(history, plan, open.lease());
-                commit(
-                        history.snapshot(),
-                        change -> history.replace(open.lease().guardAndEnd(change), pages, plan.toPage()));
-            }
-        } else if (plan.changes(history)) {
-            commit(history.snapshot(), change -> history.replace(change, plan.pages(), plan.expired()));
+    private void tend(Named table) {
+        TableHistory history = table.history;
+        HistoryPlan plan = HistoryPlan.of(history, affordable.get());
+        if (!plan.writes()) {
+            replace(table, Transaction.on(history.snapshot()), plan.pages(), plan.expired());
+            return;
+        }
+        try (OpenLease open = store.openLease("the history of a table")) {
+            List<HistoryPage> pages = new PageWriter(history, open.lease()).write(plan);
+            replace(table, open.lease().guardAndEnd(Transaction.on(history.snapshot())), pages, plan.toPage());
+        } catch (StoreException _) {
+            // Full disks take no page, and it is they that need the room.
+            replace(
+                    table,
+                    Transaction.on(history.snapshot()),
+                    plan.trimsFirstPage()
+                            ? plan.pages().stream().map(history::cut).toList()
+                            : plan.pages(),
+                    List.of());
         }
     }
 
-    private List<HistoryPage> writePages(TableHistory history, HistoryPlan plan, Lease lease) {
-        List<HistoryPage> pages = new ArrayList<>(plan.pages());
-        if (plan.trimsFirstPage()) {
-            List<PastVersion> kept = readIfPossible(pages.getFirst()).stream()
-                    .dropWhile(past -> !history.horizon().keeps(past))
-                    .toList();
-            if (!kept.isEmpty()) {
-                pages.set(0, HistoryPage.write(store, lease, history.table(), kept));
-            }
+    private void replace(
+            Named table, Transaction.Builder change, List<HistoryPage> pages, List<PastVersion> unrecorded) {
+        TableHistory history = table.history;
+        if (unrecorded.isEmpty() && pages.equals(history.pages())) {
+            return;
         }
-        List<PastVersion> versions = new ArrayList<>(plan.toPage());
-        // The new page takes in those before it that are not far longer, so there are few pages, and a version is
-        // rewritten a few times.
-        while (!pages.isEmpty()
-                && fitsBefore(pages.getLast(), versions.size())
-                && versions.addAll(0, readIfPossible(pages.getLast()))) {
-            pages.removeLast();
-        }
-        if (!versions.isEmpty()) {
-            pages.add(HistoryPage.write(store, lease, history.table(), versions));
-        }
-        return pages;
+        history.replace(change, pages, unrecorded);
+        commit(
+                change,
+                goesEarly(history, pages, unrecorded) ? List.of("earlier versions of " + table.name) : List.of());
     }
 
-    private static boolean fitsBefore(HistoryPage page, int versions) {
-        return page.versions() < 2L * versions
-                && page.versions() + versions <= PAGE_VERSIONS_MAX
-                && page.textBytes() <= PAGE_TEXT_BYTES_MAX;
-    }
-
-    /** A page that cannot be read gives no versions, and stays as it is. Its disk may come back. */
-    private List<PastVersion> readIfPossible(HistoryPage page) {
+    /** Whether the last version that a change gives up is still within the promised retention. */
+    private boolean goesEarly(TableHistory history, List<HistoryPage> pages, List<PastVersion> unrecorded) {
+        long last;
+        if (pages.isEmpty()) {
+            last = unrecorded.isEmpty()
+                    ? history.pages().getLast().last()
+                    : unrecorded.getLast().number();
+        } else {
+            last = pages.getFirst().first() - 1;
+        }
+        var horizon = HistoryHorizon.of(history.table(), history.snapshot(), promised);
         try {
-            return page.read(store);
+            return new TableHistory(store, history.snapshot(), history.table(), horizon)
+                    .numbered(last)
+                    .isPresent();
         } catch (UnreadableFileException _) {
-            return List.of();
+            return true;
         }
     }
 
-    /** A change that conflicts is left to the next round. */
-    private void commit(Snapshot snapshot, Consumer<Transaction.Builder> rule) {
-        Transaction.Builder change = Transaction.on(snapshot);
-        rule.accept(change);
-        catalog.commit(change.build());
+    /**
+     * A change that conflicts is left to the next round.
+     *
+     * @param early what it gives up before its time
+     */
+    private void commit(Transaction.Builder change, List<String> early) {
+        if (catalog.commit(change.build()).committed() && !early.isEmpty()) {
+            LOG.warn("Given up for want of room, before the retention ended: %s", String.join(", ", early));
+        }
     }
 
     private static void unlessOutOfReach(Runnable work) {
@@ -180,6 +226,9 @@ public final class HistoryKeeper {
             work.run();
         } catch (ClusterException e) {
             LOG.debug("The tables' history waits: %s", e.getMessage());
+        } catch (RuntimeException e) {
+            // One table's trouble must not hold up the others.
+            LOG.error(e, "The tables' history could not be tended");
         }
     }
 }

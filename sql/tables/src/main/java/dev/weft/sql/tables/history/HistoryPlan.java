@@ -33,15 +33,15 @@ record HistoryPlan(
         if (!expired.isEmpty()) {
             return new HistoryPlan(List.of(), false, expired, List.of());
         }
-        List<HistoryPage> pages = history.pages().stream()
-                .dropWhile(page -> !horizon.keeps(page.last(), page.until()))
-                .toList();
+        List<HistoryPage> pages =
+                history.pages().stream().dropWhile(page -> !horizon.keeps(page)).toList();
         // A page is not rewritten for each version that expires, but when its first is an eighth overdue.
         int counted = history.table().keepVersions();
-        boolean trims = !pages.isEmpty()
-                && !horizon.keeps(
-                        pages.getFirst().first() + counted / 8,
-                        pages.getFirst().firstReplacedAt().plus(retention.dividedBy(8)));
+        var overdue = HistoryHorizon.of(history.table(), history.snapshot(), retention.plus(retention.dividedBy(8)));
+        boolean trims = pages.stream()
+                .limit(1)
+                .anyMatch(page -> page.file().isEmpty()
+                        || !overdue.keeps(page.first() + counted / 8, page.replacedIn() - page.revisions()));
         List<PastVersion> spare = recorded.subList(
                 0, Math.clamp((long) recorded.size() - Math.min(counted - 1, RECORDS_THAT_STAY), 0, BATCH_MAX));
         // A record that holds a definition may be large.
@@ -53,11 +53,16 @@ record HistoryPlan(
         return new HistoryPlan(pages, trims, List.of(), due ? spare : List.of());
     }
 
-    boolean writes() {
-        return trimsFirstPage || !toPage.isEmpty();
+    /** Moves the records of a dropped table's versions into pages, or as many as one commit can. */
+    static HistoryPlan ofShelving(TableHistory history) {
+        return new HistoryPlan(
+                history.pages(),
+                false,
+                List.of(),
+                history.recorded().stream().limit(BATCH_MAX).toList());
     }
 
-    boolean changes(TableHistory history) {
-        return writes() || !expired.isEmpty() || pages.size() < history.pages().size();
+    boolean writes() {
+        return trimsFirstPage || !toPage.isEmpty();
     }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 
 /** History is kept by age only while there is room for it, on the disks and in the leading gateway's memory. */
 final class HistoryRoom {
@@ -30,8 +31,18 @@ final class HistoryRoom {
         this.retention = retention;
     }
 
-    /** Takes a reading, and returns the part of the retention that the median disk allows. */
-    Duration affordable(List<StoreStatus.Node> nodes) {
+    /**
+     * Takes a reading, and returns the part of the retention that the median disk allows.
+     *
+     * @param disks the ids of all nodes that store files. One that has not reported is no sign that room is short
+     */
+    Duration affordable(List<StoreStatus.Node> reports, Set<String> disks) {
+        List<StoreStatus.Node> nodes = disks.stream()
+                .map(id -> reports.stream()
+                        .filter(report -> report.id().equals(id))
+                        .findAny()
+                        .orElseGet(() -> roomy(id)))
+                .toList();
         boolean wasShort = Collections.max(parts) < 1;
         parts.removeFirst();
         parts.addLast(RESERVE.timesFree(nodes).orElse(2) - 1);
@@ -41,5 +52,9 @@ final class HistoryRoom {
                     "Half of the disks are short of room, so earlier versions and dropped tables go before their time");
         }
         return Duration.ofMillis((long) (retention.toMillis() * part));
+    }
+
+    private static StoreStatus.Node roomy(String id) {
+        return new StoreStatus.Node(id, 0, 0, Long.MAX_VALUE, 0, 0);
     }
 }

@@ -55,7 +55,8 @@ record UndropTable(DroppedTables tables, List<String> name, List<String> newName
                 .filter(listed -> listed.existsIn(permissions.snapshot()))
                 .ifPresent(listed -> Permissions.require(permissions.manages(listed), "replace " + listed));
         Transaction.Builder change = Transaction.on(permissions.snapshot());
-        TableRules.undrop(change, dropped, to, permissions.user());
+        TableRules.undrop(
+                change, dropped, dropped.whole(permissions.snapshot(), tables.store()), to, permissions.user());
         return change.build();
     }
 

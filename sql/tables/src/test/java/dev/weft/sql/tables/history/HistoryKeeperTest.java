@@ -1,9 +1,15 @@
 package dev.weft.sql.tables.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.DroppedQuota;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
 import dev.weft.sql.tables.catalog.PastVersion;
@@ -18,6 +24,7 @@ import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
 import dev.weft.store.StoreStatus;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
@@ -26,9 +33,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -36,10 +44,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keeps a table's history with the real catalog and store in one process, while the test sets the time. */
 final class HistoryKeeperTest {
     private static final SchemaTableName NAME = new SchemaTableName("main", "t");
+    private static final Set<String> DISKS = Set.of("a", "b", "c");
     private static final Duration RETENTION = Duration.ofSeconds(400);
     private static final TableDefinition DEFINITION = new TableDefinition(
             List.of(new TableColumn("n", "n", "bigint", true, Optional.empty())),
@@ -53,15 +63,27 @@ final class HistoryKeeperTest {
     private final TableCommitter committer;
     private final HistoryKeeper keeper;
     private final List<TableVersion> committed = new ArrayList<>();
-    private Instant now = Instant.now().plusSeconds(60);
+    private Duration affordable = RETENTION;
+    private boolean disksAreFull;
 
     HistoryKeeperTest(@TempDir Path directory) {
         store = StoreNode.start(node, directory);
         committer = new TableCommitter(node.catalog(), store, new ManifestTree(store, 1 << 20));
-        keeper = new HistoryKeeper(node.catalog(), store, () -> now, () -> RETENTION);
+        Store fillable = Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            if (disksAreFull && method.getName().startsWith("write")) {
+                throw new StoreException(StoreException.Reason.DISK_FULL, "The disk is full");
+            }
+            return method.invoke(store, arguments);
+        });
+        keeper = new HistoryKeeper(node.catalog(), fillable, RETENTION, () -> affordable);
         committer.createEmpty(
                 NAME,
-                new Table("id", 1, 0, 3, new TableVersion(1, now, TableOperation.CREATE, DEFINITION, List.of())),
+                new Table(
+                        "id",
+                        1,
+                        0,
+                        3,
+                        new TableVersion(1, Instant.EPOCH, TableOperation.CREATE, DEFINITION, List.of())),
                 false,
                 _ -> {});
     }
@@ -77,21 +99,26 @@ final class HistoryKeeperTest {
         IntStream.range(0, 600)
                 .forEach(count -> commitASecondLater(DEFINITION.withComment(Optional.of("comment " + count / 250))));
 
-        assertThat(history().kept().map(PastVersion::version)).containsExactlyElementsOf(committed.subList(199, 599));
+        // An age may be too low by a sixteenth.
+        List<TableVersion> kept = history().kept().map(PastVersion::version).toList();
+        assertThat(kept).hasSizeBetween(400, 425).isEqualTo(committed.subList(599 - kept.size(), 599));
         for (TableVersion version : committed.subList(200, 600)) {
-            long millis = version.committedAt().toEpochMilli();
-            assertThat(history().numberAt(millis)).hasValue(version.number());
-            assertThat(history().numberAt(millis - 1)).hasValue(version.number() - 1);
+            assertThat(history().around(version.committedAt()))
+                    .extracting(PastVersion::number)
+                    .containsExactly(version.number());
+            assertThat(history().around(version.committedAt().minusMillis(1)))
+                    .extracting(PastVersion::number)
+                    .containsExactly(version.number() - 1);
         }
-        assertThat(history().numbered(committed.get(198).number())).isEmpty();
+        assertThat(history().numbered(kept.getFirst().number() - 1)).isEmpty();
         assertThat(history().recorded()).hasSizeLessThan(20);
         assertThat(history().pages()).hasSizeBetween(1, 6);
-        assertThat(history().pages().getFirst().first()).isGreaterThan(140);
+        assertThat(history().pages().getFirst().first()).isGreaterThan(140 - 450 / 16);
         assertThat(node.catalog().snapshot().scan("table"))
                 .filteredOn(record -> record.json().contains("bigint"))
                 .hasSize(1);
 
-        now = now.plus(RETENTION.multipliedBy(2));
+        pass(RETENTION.multipliedBy(2));
         keeper.round();
 
         assertThat(history().pages()).isEmpty();
@@ -103,75 +130,165 @@ final class HistoryKeeperTest {
     @Test
     void aDroppedTableIsInNoBackupAndLeavesNothingAfterItsTime() {
         IntStream.range(0, 30).forEach(_ -> commitASecondLater(DEFINITION));
-        committer.apply(change -> TableRules.dropTable(change, NAME, now));
+        committer.apply(change -> TableRules.dropTable(change, NAME));
         keeper.round();
         Snapshot dropped = node.catalog().snapshot();
 
         assertThat(DroppedTable.allIn(dropped)).extracting(DroppedTable::name).containsExactly(NAME);
-        assertThat(TableHistory.backedUp(dropped))
+        assertThat(TableHistory.backedUp(store, dropped))
                 .noneMatch(record -> record.key().contains("table"));
 
-        now = now.plus(RETENTION).plusSeconds(1);
+        pass(RETENTION);
         keeper.round();
 
         assertThat(node.catalog().snapshot().scan(""))
                 .noneMatch(record -> record.key().contains("table"));
     }
 
-    @Test
-    void aBackupHoldsThePagesThatKeepVersionsCountsNow() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 15, 30, 100})
+    void aBackupHoldsJustTheVersionsThatKeepVersionsCountsNow(int count) {
         IntStream.range(0, 55).forEach(_ -> commitASecondLater(DEFINITION));
-        List<String> pages =
-                history().pages().stream().map(page -> page.file().toString()).toList();
+        keepVersions(count);
 
-        assertThat(pages).hasSize(2);
-        assertThat(backedUpFilesIfItKeeps(3)).isEmpty();
-        assertThat(backedUpFilesIfItKeeps(15)).containsExactly(pages.getLast());
-        assertThat(backedUpFilesIfItKeeps(100)).isEqualTo(pages);
+        Snapshot restored = Snapshot.EMPTY.advance(
+                1, TableHistory.backedUp(store, node.catalog().snapshot()), List.of());
+
+        assertThat(allVersionsIn(restored))
+                .hasSize(Math.min(count - 1, 55))
+                .isSubsetOf(allVersionsIn(node.catalog().snapshot()))
+                .allMatch(version -> version.number() > 56 - count);
     }
 
-    private List<String> backedUpFilesIfItKeeps(int versions) {
-        Table table = new Table("id", 1, 0, versions, history().table().current());
-        committer.apply(change -> change.put(Tables.key(NAME), table));
-        return TableHistory.backedUp(node.catalog().snapshot()).stream()
-                .flatMap(record -> record.roots().stream())
-                .toList();
+    @Test
+    void versionsGiveWayOnDisksThatTakeNoPage() {
+        keepVersions(100);
+        IntStream.range(0, 80).forEach(_ -> commitASecondLater(DEFINITION));
+        disksAreFull = true;
+        affordable = Duration.ZERO;
+        keepVersions(30);
+
+        keeper.round();
+        assertThat(allVersionsIn(node.catalog().snapshot())).isEqualTo(committed.subList(50, 79));
+
+        disksAreFull = false;
+        keeper.round();
+        assertThat(allVersionsIn(node.catalog().snapshot())).isEqualTo(committed.subList(50, 79));
+        assertThat(history().pages()).allMatch(page -> page.file().isPresent());
+    }
+
+    @Test
+    void aLargeDroppedTableLeavesTheCatalogAndComesBackWhole() {
+        IntStream.range(0, 5)
+                .forEach(count ->
+                        commitASecondLater(DEFINITION.withComment(Optional.of("x".repeat(50_000) + count / 2))));
+        Snapshot before = node.catalog().snapshot();
+        committer.apply(change -> TableRules.dropTable(change, NAME));
+
+        keeper.round();
+
+        Snapshot shelved = node.catalog().snapshot();
+        DroppedTable dropped = DroppedTable.allIn(shelved).getFirst();
+        assertThat(dropped.bytesIn(shelved)).isLessThan(DroppedTable.SMALL_BYTES);
+        committer.apply(change -> TableRules.undrop(change, dropped, dropped.whole(shelved, store), NAME, "ann"));
+        assertThat(Tables.table(before, NAME)).hasValue(history().table());
+        assertThat(allVersionsIn(node.catalog().snapshot())).isEqualTo(allVersionsIn(before));
+    }
+
+    @Test
+    void onlyTheUserWhoHasDroppedTooManyIsRefused() {
+        Table table = history().table();
+        var quota = new DroppedQuota(20 * DroppedTable.SMALL_BYTES);
+        var scratch = new SchemaTableName("main", "scratch");
+        for (String user : Iterables.concat(List.of("ann"), Collections.nCopies(10, "bob"))) {
+            committer.createEmpty(scratch, table, false, change -> {
+                quota.checkMayCreate(change.snapshot(), user);
+                Rights.begin(change, Tables.key(scratch), user, change.snapshot());
+            });
+            committer.apply(change -> TableRules.dropTable(change, scratch));
+        }
+
+        quota.checkMayCreate(node.catalog().snapshot(), "ann");
+        assertThatThrownBy(() -> quota.checkMayCreate(node.catalog().snapshot(), "bob"))
+                .hasMessageContaining("bob has 10 dropped tables");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1970-01-02T00:00:00Z", "2100-01-01T00:00:00Z"})
+    void aDropStaysForTheRetentionWhateverItsDate(Instant date) {
+        committer.apply(change -> change.put(
+                        "dropped/1-%d/%s".formatted(date.toEpochMilli(), Tables.key(NAME)),
+                        history().table())
+                .delete(Tables.key(NAME)));
+
+        pass(RETENTION.minusSeconds(1));
+        keeper.round();
+        assertThat(DroppedTable.allIn(node.catalog().snapshot())).hasSize(1);
+
+        pass(Duration.ofSeconds(1));
+        keeper.round();
+        assertThat(DroppedTable.allIn(node.catalog().snapshot())).isEmpty();
+    }
+
+    @Test
+    void aSilentNodeIsNoSignThatRoomIsShort() {
+        var room = new HistoryRoom(RETENTION);
+        List<StoreStatus.Node> reports = List.of(disk("a", 1000), disk("b", 5));
+
+        assertThat(Stream.generate(() -> room.affordable(reports, DISKS)).limit(9))
+                .containsOnly(RETENTION);
     }
 
     @ParameterizedTest
     @CsvSource({"500, 400", "200, 400", "150, 200", "100, 0", "5, 0"})
     void aLastingShortageOnMostDisksShortensTheRetention(long freeOfAThousandGigabytes, long seconds) {
-        var empty = new StoreStatus.Node("a", 0, 0, 1000L << 30, 0, 0);
-        var fullest = new StoreStatus.Node(
-                "b", 1, (1000 - freeOfAThousandGigabytes) << 30, freeOfAThousandGigabytes << 30, 0, 0);
-
         var room = new HistoryRoom(RETENTION);
 
-        assertThat(Stream.generate(() -> room.affordable(List.of(empty, empty, fullest)))
+        assertThat(Stream.generate(() -> room.affordable(
+                                List.of(disk("a", 1000), disk("b", 1000), disk("c", freeOfAThousandGigabytes)), DISKS))
                         .limit(9))
                 .containsOnly(RETENTION);
-        assertThat(Stream.generate(() -> room.affordable(List.of(empty, fullest, fullest)))
+        assertThat(Stream.generate(() -> room.affordable(
+                                List.of(
+                                        disk("a", 1000),
+                                        disk("b", freeOfAThousandGigabytes),
+                                        disk("c", freeOfAThousandGigabytes)),
+                                DISKS))
                         .limit(9))
                 .startsWith(RETENTION)
                 .endsWith(Duration.ofSeconds(seconds));
     }
 
-    @Test
-    void aClockThatJumpsAheadIsFollowedSlowly() {
-        Instant start = now;
-        AtomicLong nanos = new AtomicLong();
-        var clock = new CautiousClock(() -> now, nanos::get);
+    private static StoreStatus.Node disk(String id, long freeOfAThousandGigabytes) {
+        return new StoreStatus.Node(
+                id, 1, (1000 - freeOfAThousandGigabytes) << 30, freeOfAThousandGigabytes << 30, 0, 0);
+    }
 
-        now = now.plus(Duration.ofDays(2));
-        nanos.set(Duration.ofSeconds(5).toNanos());
+    private void keepVersions(int count) {
+        committer.apply(
+                change -> TableRules.keepVersions(change, NAME, history().table(), count));
+    }
 
-        assertThat(clock.instant()).isEqualTo(start.plusSeconds(10));
+    private List<TableVersion> allVersionsIn(Snapshot snapshot) {
+        return new TableHistory(store, snapshot, Tables.table(snapshot, NAME).orElseThrow(), HistoryHorizon.ALL)
+                .kept()
+                .map(PastVersion::version)
+                .toList();
+    }
+
+    private void pass(Duration time) {
+        node.catalog().update(snapshot -> Ages.advance(snapshot, Duration.ZERO));
+        node.catalog().update(snapshot -> Ages.advance(snapshot, time));
     }
 
     private void commitASecondLater(TableDefinition definition) {
-        now = now.plusSeconds(1);
+        pass(Duration.ofSeconds(1));
+        while (System.currentTimeMillis()
+                <= history().table().current().committedAt().toEpochMilli()) {
+            Thread.onSpinWait();
+        }
         committer.apply(change ->
-                TableRules.commit(change, NAME, history().table(), TableOperation.ALTER, now, definition, List.of()));
+                TableRules.commit(change, NAME, history().table(), TableOperation.ALTER, definition, List.of()));
         committed.add(history().table().current());
         keeper.round();
     }
@@ -179,6 +296,6 @@ final class HistoryKeeperTest {
     private TableHistory history() {
         Snapshot snapshot = node.catalog().snapshot();
         Table table = Tables.table(snapshot, NAME).orElseThrow();
-        return new TableHistory(store, snapshot, table, HistoryHorizon.of(table, now, RETENTION));
+        return new TableHistory(store, snapshot, table, HistoryHorizon.of(table, snapshot, RETENTION));
     }
 }

@@ -6,6 +6,7 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.DroppedQuota;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableColumn;
 import dev.weft.sql.tables.catalog.TableCommitter;
@@ -32,7 +33,6 @@ import io.trino.spi.security.AccessDeniedException;
 import io.trino.spi.security.PrincipalType;
 import io.trino.spi.security.TrinoPrincipal;
 import io.trino.spi.type.Type;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -70,8 +70,7 @@ abstract class DefiningMetadata extends ReadMetadata {
     @Override
     public void dropSchema(ConnectorSession session, String schema, boolean cascade) {
         nameResolver.checkWritable(schema);
-        changeAsJudged(
-                Tables.schemaKey(schema), change -> TableRules.dropSchema(change, schema, cascade, Instant.now()));
+        changeAsJudged(Tables.schemaKey(schema), change -> TableRules.dropSchema(change, schema, cascade));
     }
 
     @Override
@@ -95,13 +94,18 @@ abstract class DefiningMetadata extends ReadMetadata {
         }
         committer.apply(change -> {
             TableRules.createView(change, name, Relation.View.of(view), replace);
-            claim(session, name).accept(change);
+            Rights.claim(change, Tables.key(name), session.getUser(), scope.snapshot());
         });
     }
 
-    /** Makes the user the owner of what a transaction creates. */
+    /** Makes the user the owner of the table that a transaction creates. */
     Consumer<Transaction.Builder> claim(ConnectorSession session, SchemaTableName name) {
-        return change -> Rights.claim(change, Tables.key(name), session.getUser(), scope.snapshot());
+        return change -> {
+            if (Tables.relation(change.snapshot(), name).isEmpty()) {
+                DroppedQuota.OF_THIS_HEAP.checkMayCreate(change.snapshot(), session.getUser());
+            }
+            Rights.claim(change, Tables.key(name), session.getUser(), scope.snapshot());
+        };
     }
 
     @Override
@@ -133,7 +137,7 @@ abstract class DefiningMetadata extends ReadMetadata {
 
     @Override
     public void dropTable(ConnectorSession session, ConnectorTableHandle table) {
-        change(table, (change, stored) -> TableRules.dropTable(change, stored.name(), Instant.now()));
+        change(table, (change, stored) -> TableRules.dropTable(change, stored.name()));
     }
 
     @Override

@@ -21,6 +21,7 @@ import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.SchemaTableName;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +50,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private final List<Runnable> releases = new ArrayList<>();
     private Optional<InternalQuery> internal = Optional.empty();
     private Snapshot snapshot;
+    private long snapshotNanos;
     private Optional<PinnedSnapshot> pin = Optional.empty();
     private boolean oneStatement;
     private boolean manyStatements;
@@ -84,6 +86,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
                     .ifPresent(tables ->
                             tables.records().forEach((key, json) -> frozen.add(new Entry(key, json, 0, List.of()))));
             snapshot = base.advance(base.revision(), frozen, List.of()).notingReadsIn(reads);
+            snapshotNanos = System.nanoTime();
         }
         return snapshot;
     }
@@ -92,6 +95,12 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     public synchronized void readAt(Snapshot unpinned) {
         Preconditions.checkState(snapshot == null, "The scope has its snapshot");
         snapshot = unpinned.notingReadsIn(reads);
+        snapshotNanos = System.nanoTime();
+    }
+
+    /** How long it has had its snapshot. */
+    synchronized Duration snapshotAge() {
+        return Duration.ofNanos(System.nanoTime() - snapshotNanos);
     }
 
     /** All that has been read from its snapshot, and that will be. */
@@ -245,7 +254,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         releases.add(release);
     }
 
-    private <T> T reachingCatalog(Supplier<T> call) {
+    synchronized <T> T reachingCatalog(Supplier<T> call) {
         try {
             return waits.isPresent() ? waits.get().unlessKnown(call) : call.get();
         } catch (CatalogUnavailable e) {

@@ -17,6 +17,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -35,6 +36,8 @@ public final class NameResolver {
     }
 
     private record Lookup(SchemaTableName name, OptionalLong version) {}
+
+    private record Moment(SchemaTableName name, Instant moment) {}
 
     private record SchemasOf(String provider) {}
 
@@ -91,12 +94,18 @@ public final class NameResolver {
         if (!(findStored(name, OptionalLong.empty()).orElse(null) instanceof ResolvedTable.Stored stored)) {
             return OptionalLong.empty();
         }
-        TableHistory history = listings.history(scope, stored.table());
-        return OptionalLong.of(history.numberAt(epochMillis)
-                .orElseThrow(() -> new TrinoException(
-                        INVALID_ARGUMENTS,
-                        "Table '%s' has no version of that time; \"%s$versions\" lists those that it keeps"
-                                .formatted(name, name.getTableName()))));
+        Instant moment = Instant.ofEpochMilli(epochMillis);
+        TableVersion version = scope.remember(
+                new Moment(name, moment),
+                () -> new TimeTravel(scope, listings, name, stored.table()).versionAt(moment));
+        OptionalLong number = OptionalLong.of(version.number());
+        if (version.number() > stored.table().current().number()) {
+            // The snapshot lacks it, so it could not be found by its number.
+            scope.remember(
+                    new Lookup(name, number),
+                    () -> Optional.of(new ResolvedTable.Stored(name, stored.table(), version)));
+        }
+        return number;
     }
 
     public ResolvedTable source(ConnectorTableHandle handle) {

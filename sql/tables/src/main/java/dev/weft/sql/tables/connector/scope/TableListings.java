@@ -5,6 +5,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.IntegerType.INTEGER;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
@@ -19,14 +20,13 @@ import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The tables {@code t$versions} and {@code t$files}, which describe a stored table {@code t}. */
-public record TableListings(Store store, ManifestTree manifests, Duration retention) {
+public record TableListings(Catalog catalog, Store store, ManifestTree manifests, Duration retention) {
     private static final int FILES_MAX = 100_000;
     private static final List<ColumnMetadata> VERSIONS = List.of(
             new ColumnMetadata("version", BIGINT),
@@ -46,9 +46,8 @@ public record TableListings(Store store, ManifestTree manifests, Duration retent
     /** A table's history as a statement may read it. The query of a job goes on reading a version whose time is up. */
     TableHistory history(ConnectorScope scope, Relation.Table table) {
         scope.keepFilesOf(TableHistory.pagesKey(table));
-        HistoryHorizon horizon = scope.isInternal()
-                ? new HistoryHorizon(0, Instant.MIN)
-                : HistoryHorizon.of(table, Instant.now(), retention);
+        HistoryHorizon horizon =
+                scope.isInternal() ? HistoryHorizon.ALL : HistoryHorizon.of(table, scope.snapshot(), retention);
         return new TableHistory(store, scope.snapshot(), table, horizon);
     }
 

@@ -20,7 +20,6 @@ import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SchemaTableName;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,7 +64,7 @@ final class DefiningMetadataTest {
 
     @Test
     void leavesAloneWhatAnotherUserHasSinceMadeUnderTheSameName() {
-        committer.apply(change -> TableRules.dropSchema(change, "sales", true, Instant.now()));
+        committer.apply(change -> TableRules.dropSchema(change, "sales", true));
         createAs("bob");
 
         List<Runnable> changes = List.of(

@@ -1,0 +1,98 @@
+package dev.weft.sql.tables.connector.scope;
+
+import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import dev.weft.sql.tables.catalog.HistoryHorizon;
+import dev.weft.sql.tables.catalog.PastVersion;
+import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.TableHistory;
+import dev.weft.sql.tables.catalog.TableVersion;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.store.PinnedSnapshot;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.SchemaTableName;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the version that a table had at a moment. Where a wrong clock has left that in doubt, it refuses rather than guess. */
+record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName name, Table table) {
+    /** A date that is further ahead of the catalog's time was given by a clock that has since been set back. */
+    private static final Duration AHEAD_MAX = Duration.ofSeconds(1);
+
+    TableVersion versionAt(Instant moment) {
+        List<PastVersion> around = listings.history(scope, table).around(moment);
+        if (isFrozen(Tables.key(name))) {
+            return asFrozen(around);
+        }
+        Duration snapshotAge = scope.snapshotAge();
+        Instant now = scope.reachingCatalog(() -> listings.catalog().settleUpTo(moment));
+        TableVersion found = onlyCredible(around, moment, now.plus(AHEAD_MAX));
+        return found.number() < table.current().number() || scope.isInternal()
+                ? found
+                : committedMeanwhile(Comparators.min(moment, now.minus(snapshotAge)))
+                        .orElse(found);
+    }
+
+    /** A job reads what it read when it began, whatever the clocks have done since. */
+    private TableVersion asFrozen(List<PastVersion> around) {
+        return around.stream()
+                .filter(past -> isFrozen(Tables.historyKey(table, past.number())))
+                .findFirst()
+                .or(() -> Streams.findLast(around.stream()))
+                .orElseThrow(this::noVersion)
+                .version();
+    }
+
+    private boolean isFrozen(String key) {
+        return scope.snapshot()
+                .get(key)
+                .filter(record -> record.revision() == 0)
+                .isPresent();
+    }
+
+    private TableVersion onlyCredible(List<PastVersion> around, Instant moment, Instant future) {
+        if (around.isEmpty()) {
+            throw noVersion();
+        }
+        List<PastVersion> credible = around.stream()
+                .filter(past -> moment.isAfter(future)
+                        || past.number() == table.current().number()
+                        || !past.replacedAt().isAfter(future))
+                .toList();
+        if (credible.size() != 1) {
+            throw new TrinoException(
+                    INVALID_ARGUMENTS,
+                    "It is not known which version table '%s' had at that time, since the clock was set back; name one of \"%s$versions\" with FOR VERSION AS OF"
+                            .formatted(name, name.getTableName()));
+        }
+        return credible.getFirst().version();
+    }
+
+    /** The last version that was dated by the moment, if its commit was still under way when the snapshot was taken. */
+    private Optional<TableVersion> committedMeanwhile(Instant moment) {
+        PinnedSnapshot pin = scope.reachingCatalog(listings.store()::pin);
+        scope.hold(pin::close);
+        Optional<TableVersion> found = Tables.table(pin.snapshot(), name)
+                .filter(later -> later.id().equals(table.id()))
+                .flatMap(later -> new TableHistory(listings.store(), pin.snapshot(), later, HistoryHorizon.ALL)
+                        .around(moment).stream()
+                                .filter(past -> past.number() > table.current().number())
+                                .findFirst())
+                .map(PastVersion::version);
+        if (found.isEmpty()) {
+            pin.close();
+        }
+        return found;
+    }
+
+    private TrinoException noVersion() {
+        return new TrinoException(
+                INVALID_ARGUMENTS,
+                "Table '%s' has no version of that time; \"%s$versions\" lists those that it keeps"
+                        .formatted(name, name.getTableName()));
+    }
+}
