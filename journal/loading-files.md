@@ -56,7 +56,7 @@ Bad rows take a pass of their own before the load, which lists them for the clie
 from saving one small table in 74 ways: 32 gave the clean file's result before, and 38 after. Of the rest, most now get a note or a refusal that names the value. Two stay as they were: dates saved as
 a spreadsheet's serial numbers are integers, and `""` in a file that quotes everything is an empty text.
 
-**Where the evidence is gathered.** Only the last option was built; the others were set aside by argument.
+**Where the evidence is gathered.** Only the last option was built; the others were set aside by argument. [A pass on the nodes](meaning-of-values.md) has since replaced it.
 
 - Value by value on the workers is enough for `01234`, but not for `1.250` or `+47`, which depend on their neighbours. A file that made a table could then not be appended to it.
 - In the pass that guesses types. An append has no such pass, and that pass is about two fifths of a load's time above.

@@ -13,6 +13,6 @@
 
 **Fix.** Leading zeros, a long number after a plus, and a whole number that a floating type would change are refused value by value. `+47` and `1E5` are codes if their column has no negative number and no fraction. `--codes-as-numbers` admits them all.
 
-**Cost.** Padded numbers such as `01` for January need that option, except in a folder's name. Elements of arrays are not checked in an append.
+**Cost.** Padded numbers such as `01` for January need that option, except for two digits in a folder's name.
 
 **Second look.** None yet.

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
-- **Test:** `LoadTest.theFirstLineIsTheHeaderAndIsShownUnlessTheValuesConfirmIt`, `UnloadTest.oddNamesComeBackIntoANewTableToo`
+- **Test:** `LoadTest.theFirstLineIsTheHeaderAndIsShownUnlessTheUserConfirmsIt`, `UnloadTest.oddNamesComeBackIntoANewTableToo`
 
 **How it showed.** A file without a header, whose first row was plain words, lost that row to the names without a word. The other way round, an unloaded file with a column named `2025` was refused until `--header` was given.
 

@@ -11,7 +11,7 @@
 
 **Cause.** Each value was judged alone.
 
-**Fix.** `NumberDoubts` judges a column by all its values and by its neighbours. A doubtful column stays text in a new table, with a note, and is refused for a column of numbers. `--decimal-mark` reads either spelling.
+**Fix.** `Doubts` judges a column by all its values and by its neighbours. A doubtful column stays text in a new table, with a note, and is refused for a column of numbers. `--decimal-mark` reads either spelling.
 
 **Cost.** A file with semicolons whose only fractions have exactly three digits needs `--decimal-mark point`. Between commas or tabs, `1.250` with no other evidence is still a fraction.
 

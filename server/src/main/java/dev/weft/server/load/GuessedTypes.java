@@ -1,19 +1,20 @@
 package dev.weft.server.load;
 
+import com.google.common.collect.Maps;
 import dev.weft.server.cli.CommandException;
 import dev.weft.sql.io.load.text.ColumnGuess;
 import dev.weft.sql.io.load.text.Conventions;
-import dev.weft.sql.io.load.text.CsvSurvey;
 import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.Doubts;
 import dev.weft.sql.io.load.text.Sighting;
 import dev.weft.sql.io.load.text.TextReader;
 import dev.weft.sql.io.load.text.TypeGuess;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Function;
+import java.util.Set;
 
 /** The types of a new table's columns, and why a column that seems to be something else was kept as text. */
 final class GuessedTypes {
@@ -22,17 +23,16 @@ final class GuessedTypes {
 
     private final SequencedMap<String, String> types = new LinkedHashMap<>();
     private final List<String> reasons = new ArrayList<>();
+    private final Map<String, Sighting> missing = new LinkedHashMap<>();
     private final DateOrder order;
 
-    GuessedTypes(
-            SequencedMap<String, ColumnGuess> guesses,
-            Conventions conventions,
-            Function<String, Optional<CsvSurvey.Doubt>> doubts) {
+    GuessedTypes(SequencedMap<String, ColumnGuess> guesses, Conventions conventions, Set<String> markedTexts) {
         order = conventions.order() != DateOrder.UNKNOWN
                 ? conventions.order()
-                : TypeGuess.dateOrder(
-                        guesses.values().stream().map(ColumnGuess::types).toList());
-        guesses.forEach((name, guess) -> types.put(name, choose(name, guess, doubts.apply(name))));
+                : TypeGuess.dateOrder(Maps.filterKeys(guesses, name -> !markedTexts.contains(name)).values().stream()
+                        .map(ColumnGuess::types)
+                        .toList());
+        guesses.forEach((name, guess) -> types.put(name, choose(name, guess, markedTexts.contains(name))));
     }
 
     static boolean isNumber(String type) {
@@ -47,8 +47,20 @@ final class GuessedTypes {
         return order;
     }
 
-    boolean isText(String column) {
-        return TEXT.equals(types.get(column));
+    void keepAsText(Doubts.Doubt doubt) {
+        if (!TEXT.equals(types.get(doubt.column()))) {
+            missing.remove(doubt.column());
+            types.put(doubt.column(), keptAsText(doubt.column(), doubt.value() + " " + doubt.why()));
+        }
+    }
+
+    /** Refuses a text such as NA in a column that would otherwise not be one of text. */
+    void checkNoneMayMeanNull() {
+        missing.forEach((name, value) -> {
+            throw new CommandException(
+                    "%s, column %s: '%s' stands among values of the type %s; if it means NULL, add %s, and if not, create the table first"
+                            .formatted(value.place(), name, value.value(), types.get(name), value.asNull()));
+        });
     }
 
     List<String> notes() {
@@ -59,17 +71,18 @@ final class GuessedTypes {
         return notes;
     }
 
-    private String choose(String name, ColumnGuess guess, Optional<CsvSurvey.Doubt> doubt) {
+    private String choose(String name, ColumnGuess guess, boolean isMarkedText) {
         String type = TypeGuess.bestType(guess.types(), order);
-        if (isNumber(type) && doubt.isPresent()) {
-            return keptAsText(name, doubt.get().value() + " " + doubt.get().why());
+        if (isMarkedText) {
+            return type.equals(TEXT)
+                    ? TEXT
+                    : keptAsText(
+                            name,
+                            "the file's quotes or escapes mark it so; to load it as " + type
+                                    + ", create the table first");
         }
         if (!type.equals(TEXT)) {
-            guess.missing().ifPresent(value -> {
-                throw new CommandException(
-                        "%s, column %s: '%s' stands among values of the type %s; if it means NULL, add %s, and if not, create the table first"
-                                .formatted(value.place(), name, value.value(), type, value.asNull()));
-            });
+            guess.missing().ifPresent(value -> missing.put(name, value));
             return type;
         }
         if (TypeGuess.needsOrder(guess.types()) && order == DateOrder.UNKNOWN) {

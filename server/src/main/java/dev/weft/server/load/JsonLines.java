@@ -20,6 +20,9 @@ final class JsonLines extends InputStream {
     private static final Pattern OBJECTS = Pattern.compile("\\s*(\\[\\s*)?\\{\\s*[\"}]");
     private static final Pattern ALREADY_LINES = Pattern.compile("\\s*\\{[^\\r\\n]*\\}[ \\t\\r]*(\\n|\\z)");
 
+    /** A later line that is one object, and is followed by nothing that would put it inside another value. */
+    private static final Pattern ROW = Pattern.compile("\\n\\{[^\\r\\n]*\\}[ \\t\\r]*+(\\n\\s*+\\{|\\s*+\\z)");
+
     private final JsonParser parser;
     private InputStream line = InputStream.nullInputStream();
 
@@ -28,13 +31,38 @@ final class JsonLines extends InputStream {
     }
 
     static boolean isJson(TextInput input) {
-        return OBJECTS.matcher(new String(input.start(), UTF_8)).lookingAt();
+        return OBJECTS.matcher(new String(input.start(), UTF_8)).lookingAt()
+                || ((isNamedSo(input) || beginsWithBrace(input)) && beginsWithBadLine(input))
+                || (isNamedSo(input) && input.start().length == 0);
+    }
+
+    static boolean isNamedSo(TextInput input) {
+        return input.file().name().matches("(?i).*\\.(nd)?jsonl?(\\.(gz|zst|bz2))?");
     }
 
     static InputStream of(TextInput input) throws IOException {
-        return ALREADY_LINES.matcher(new String(input.start(), UTF_8)).lookingAt()
+        return ALREADY_LINES.matcher(new String(input.start(), UTF_8)).lookingAt() || beginsWithBadLine(input)
                 ? input.text()
                 : new JsonLines(input.text());
+    }
+
+    private static boolean beginsWithBrace(TextInput input) {
+        return input.start().length > 0 && input.start()[0] == '{';
+    }
+
+    /** Whether the file begins with no whole array or object, but goes on as JSON Lines. */
+    private static boolean beginsWithBadLine(TextInput input) {
+        String start = new String(input.start(), UTF_8);
+        if (!ROW.matcher(input.startIsAll() ? start : start + ",").find()) {
+            return false;
+        }
+        try (JsonParser first = JsonRows.JSON.createParser(start)) {
+            boolean opens = first.nextToken().isStructStart();
+            first.skipChildren().nextToken();
+            return !opens;
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     @Override

@@ -140,11 +140,11 @@ public final class LoadCommand implements Callable<Integer> {
             }
         }
         if (parquet) {
-            return new ParquetFiles(files, text.dateOrder);
+            return new ParquetFiles(files, text.conventions());
         }
         var first = TextInput.open(files.getFirst(), text.encoding);
         return files.size() == 1 && first.isParquet()
-                ? new ParquetFiles(List.of(first.saved()), text.dateOrder)
+                ? new ParquetFiles(List.of(first.saved()), text.conventions())
                 : new TextFiles(files, first, text, target);
     }
 

@@ -2,7 +2,6 @@ package dev.weft.server.load;
 
 import static dev.weft.server.cli.Quoting.identifier;
 import static dev.weft.server.cli.Quoting.literal;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.cluster.base.Json;
@@ -12,13 +11,12 @@ import dev.weft.sql.io.load.parquet.CommonColumns;
 import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
 import dev.weft.sql.io.load.parquet.Refusal;
-import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.FolderColumns;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -26,16 +24,16 @@ import org.apache.commons.io.IOUtils;
 
 /** Parquet files with the same columns. They are uploaded as they are. */
 final class ParquetFiles implements InputFiles {
-    private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+    private static final int START_BYTES = 4 << 10;
 
     private final List<InputFile> files;
     private final List<String> columns;
     private final List<FileType> types;
-    private final DateOrder order;
+    private final Conventions conventions;
 
-    /** @param order how to read a date that a folder names */
-    ParquetFiles(List<InputFile> files, DateOrder order) {
-        this.order = order;
+    /** @param conventions how to read the values that folders name */
+    ParquetFiles(List<InputFile> files, Conventions conventions) {
+        this.conventions = conventions;
         this.files = files;
         var common = new CommonColumns();
         files.forEach(file -> add(file, common));
@@ -52,7 +50,7 @@ final class ParquetFiles implements InputFiles {
             return false;
         }
         try (InputStream input = Files.newInputStream(file.path())) {
-            return file.name().endsWith(".parquet") || Arrays.equals(input.readNBytes(MAGIC.length), MAGIC);
+            return file.name().endsWith(".parquet") || TextInput.isParquet(input.readNBytes(START_BYTES));
         }
     }
 
@@ -69,7 +67,7 @@ final class ParquetFiles implements InputFiles {
                 for (byte[] piece;
                         (piece = input.readNBytes(Uploads.PIECE_BYTES_MAX)).length > 0;
                         offset += piece.length) {
-                    upload.add(index, files.get(index), offset, piece);
+                    upload.add(index, files.get(index), 0, offset, piece);
                     progress.accept(piece.length);
                 }
             }
@@ -83,12 +81,17 @@ final class ParquetFiles implements InputFiles {
                         columns.stream()
                                 .map(name ->
                                         identifier(name) + " " + target.types().getOrDefault(name, newType(name))),
-                        folders.names().stream().map(name -> identifier(name) + " " + target.folderType(name, files)))
+                        folders.names().stream()
+                                .map(name -> identifier(name) + " " + target.folderType(name, files, conventions)))
                 .collect(joining(", "));
         return new Rows(
                 Stream.concat(columns.stream(), folders.names().stream()).toList(),
                 "TABLE(weft.system.read_parquet_upload(%s, %s, %s, DESCRIPTOR(%s)))"
-                        .formatted(literal(upload.id()), literal(Json.write(folders)), literal(order.name()), fields),
+                        .formatted(
+                                literal(upload.id()),
+                                literal(Json.write(folders)),
+                                literal(Json.write(conventions)),
+                                fields),
                 List.of());
     }
 

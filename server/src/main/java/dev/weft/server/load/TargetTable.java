@@ -4,28 +4,36 @@ import static dev.weft.server.cli.Quoting.identifier;
 import static dev.weft.server.cli.Quoting.literal;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.primitives.Doubles;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Quoting;
+import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.Doubts;
 import dev.weft.sql.io.load.text.NumberForms;
 import dev.weft.sql.io.load.text.TypeGuess;
 import io.airlift.slice.Slices;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The table to load into.
  *
  * @param types the types of its columns by name; empty if it is new
  * @param spellings the names of those columns that have spaces around them, by the names that a file gives them
+ * @param required the columns that cannot be NULL
  */
-record TargetTable(String schema, String table, Map<String, String> types, Map<String, String> spellings) {
+record TargetTable(
+        String schema, String table, Map<String, String> types, Map<String, String> spellings, Set<String> required) {
     static TargetTable find(String name, String usualSchema, StatementRunner statements) throws SQLException {
         List<String> parts = List.of(name.toLowerCase(Locale.ROOT).split("\\.", -1));
         if (parts.contains("")
@@ -35,11 +43,17 @@ record TargetTable(String schema, String table, Map<String, String> types, Map<S
         }
         String schema = parts.size() > 1 ? parts.get(parts.size() - 2) : usualSchema.toLowerCase(Locale.ROOT);
         Map<String, String> types = new LinkedHashMap<>();
+        Set<String> required = new HashSet<>();
         statements.query(
                 "looking for the table",
-                "SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = %s AND table_name = %s ORDER BY ordinal_position"
+                "SELECT column_name, data_type, is_nullable FROM information_schema.columns WHERE table_schema = %s AND table_name = %s ORDER BY ordinal_position"
                         .formatted(literal(schema), literal(parts.getLast())),
-                row -> types.put(row.getString(1), row.getString(2)));
+                row -> {
+                    types.put(row.getString(1), row.getString(2));
+                    if (row.getString(3).equals("NO")) {
+                        required.add(row.getString(1).strip());
+                    }
+                });
         Map<String, String> spellings = new HashMap<>();
         for (String column : List.copyOf(types.keySet())) {
             if (!types.containsKey(column.strip())) {
@@ -47,7 +61,7 @@ record TargetTable(String schema, String table, Map<String, String> types, Map<S
                 types.put(column.strip(), types.remove(column));
             }
         }
-        return new TargetTable(schema, parts.getLast(), types, spellings);
+        return new TargetTable(schema, parts.getLast(), types, spellings, required);
     }
 
     boolean isNew() {
@@ -77,16 +91,24 @@ record TargetTable(String schema, String table, Map<String, String> types, Map<S
     }
 
     /** The type of a column that folders name. */
-    String folderType(String key, List<InputFile> files) {
-        return isNew() ? guessFolderType(key, files) : types.get(key);
-    }
-
-    /** It chooses only the plainest types, as an attached folder would. */
-    private static String guessFolderType(String key, List<InputFile> files) {
+    String folderType(String key, List<InputFile> files, Conventions conventions) {
         List<String> values = files.stream()
                 .map(file -> file.partition().get(key))
                 .filter(Objects::nonNull)
+                .distinct()
                 .toList();
+        String type = isNew() ? guessFolderType(values) : types.get(key);
+        Optional<Doubts.Doubt> doubt =
+                GuessedTypes.isNumber(type) ? Doubts.aboutNumbers(key, values, conventions) : Optional.empty();
+        if (doubt.isPresent() && !isNew()) {
+            throw new CommandException("the value of the folder %s=%s %s"
+                    .formatted(key, doubt.get().value().value(), doubt.get().why()));
+        }
+        return doubt.isPresent() ? "varchar" : type;
+    }
+
+    /** It chooses only the plainest types, as an attached folder would. */
+    private static String guessFolderType(List<String> values) {
         long guesses = TypeGuess.ALL;
         for (String value : values) {
             guesses = TypeGuess.narrow(guesses, Slices.utf8Slice(value));
@@ -95,6 +117,9 @@ record TargetTable(String schema, String table, Map<String, String> types, Map<S
         boolean plainDates =
                 type.equals("date") && values.stream().allMatch(value -> value.matches("\\d{4}-\\d\\d-\\d\\d"));
         boolean codes = values.stream().map(Slices::utf8Slice).anyMatch(NumberForms::mayBeCode);
-        return plainDates || !codes && type.matches("boolean|bigint|double") ? type : "varchar";
+        // The folders release=1.1 and release=1.10 are two.
+        boolean merges = type.equals("double")
+                && values.stream().map(Doubles::tryParse).distinct().count() < values.size();
+        return plainDates || !codes && !merges && type.matches("boolean|bigint|double") ? type : "varchar";
     }
 }

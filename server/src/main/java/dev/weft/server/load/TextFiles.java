@@ -15,12 +15,12 @@ import dev.weft.sql.io.load.text.CsvCutter;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvSniffer;
 import dev.weft.sql.io.load.text.CsvSurvey;
+import dev.weft.sql.io.load.text.Doubts;
 import dev.weft.sql.io.load.text.FolderColumns;
 import dev.weft.sql.io.load.text.LineCutter;
 import dev.weft.sql.io.load.text.RecordCutter;
+import dev.weft.sql.io.load.text.Spellings;
 import dev.weft.sql.io.load.text.TextPass;
-import dev.weft.sql.io.load.text.TypeGuess;
-import io.airlift.slice.Slices;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -32,9 +32,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
-/** JSON files, or CSV files with the same header. Each is read once, so a pipe will do. The first decides how all are read. */
+/** JSON files, or CSV files with the same columns. Each is read once, so a pipe will do. The first decides how all are read. */
 final class TextFiles implements InputFiles {
     private static final int NAMES_SHOWN_CHARACTERS = 200;
 
@@ -43,6 +44,7 @@ final class TextFiles implements InputFiles {
     private final List<InputFile> files;
     private final TextOptions options;
     private final TextInput first;
+    private final Set<String> required;
 
     /** How the CSV files are written. It is empty if the files are JSON. */
     private final Optional<CsvDialect> dialect;
@@ -50,21 +52,22 @@ final class TextFiles implements InputFiles {
     private final RecordCutter firstCutter;
     private final List<String> columns;
     private final Optional<CsvSurvey> survey;
+    private final List<List<String>> headers = new ArrayList<>();
     private Conventions conventions;
 
     TextFiles(List<InputFile> files, TextInput first, TextOptions options, TargetTable target) {
         this.files = files;
         this.first = first;
         this.options = options;
+        required = target.required();
         conventions = options.conventions();
         first.checkIsText();
-        dialect = options.delimiter == null
-                        && (JsonLines.isJson(first) || first.start().length == 0 && isNamedJson(first))
+        dialect = options.delimiter == null && JsonLines.isJson(first)
                 ? Optional.empty()
                 : Optional.of(sniff(first, options, target));
         firstCutter = cutter(first);
         columns = columnsOf(firstCutter, first.file());
-        survey = dialect.map(csv -> new CsvSurvey(columns.size(), csv, conventions));
+        survey = dialect.map(csv -> new CsvSurvey(columns.size(), csv));
     }
 
     @Override
@@ -79,16 +82,18 @@ final class TextFiles implements InputFiles {
             TextInput input = index == 0 ? first : TextInput.open(file, options.encoding);
             try (InputStream _ = input.text()) {
                 RecordCutter cutter = index == 0 ? firstCutter : cutter(input);
-                if (!columnsOf(cutter, file).equals(columns)) {
-                    throw new CommandException(file.name() + ", line 1: the header is not that of "
-                            + first.file().name());
-                }
+                int header = numberOf(columnsOf(cutter, file), file);
                 if (cutter instanceof CsvCutter csv) {
                     csv.showTo(survey.orElseThrow()::add);
                 }
                 long reported = 0;
                 for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
-                    upload.add(index, file, cut.get().firstLine(), cut.get().bytes());
+                    upload.add(
+                            index,
+                            file,
+                            header,
+                            cut.get().firstLine(),
+                            cut.get().bytes());
                     progress.accept(input.raw().getCount() - reported);
                     reported = input.raw().getCount();
                 }
@@ -108,20 +113,28 @@ final class TextFiles implements InputFiles {
                 .limit(Math.max(0, columns.size() - 1))
                 .toList();
         if (target.isNew()) {
-            var guessed = new GuessedTypes(guess(upload, statements), conventions, name -> doubt(name, false));
+            SequencedMap<String, ColumnGuess> guesses = guess(upload, statements);
+            var guessed = new GuessedTypes(guesses, conventions, markedTexts(guesses));
             conventions = conventions.in(guessed.order());
+            // No string of JSON is guessed to be a number.
+            if (dialect.isPresent()) {
+                doubts(guessed.types(), upload, statements).all(false).forEach(guessed::keepAsText);
+            }
+            guessed.checkNoneMayMeanNull();
             types.putAll(guessed.types());
-            noteOnHeader(guessed).ifPresent(notes::add);
+            noteOnHeader().ifPresent(notes::add);
             notes.addAll(guessed.notes());
         } else {
             target.checkHas(
                     columns.stream().filter(name -> !unused.contains(name)).toList());
             (dialect.isPresent() ? columns : target.types().keySet())
                     .forEach(name -> types.put(name, target.types().getOrDefault(name, "varchar")));
-            types.forEach(this::checkIsBeyondDoubt);
         }
         survey.ifPresent(seen -> notes.addAll(seen.notes()));
-        folders().names().forEach(name -> types.computeIfAbsent(name, _ -> target.folderType(name, files)));
+        folders().names().forEach(name -> types.putIfAbsent(name, target.folderType(name, files, conventions)));
+        if (!target.isNew()) {
+            doubts(types, upload, statements).all(true).forEach(TextFiles::refuse);
+        }
         if (options.badRowsMax > 0) {
             Path file = Objects.requireNonNullElse(options.badRowsFile, Path.of(target.table() + BadRows.ENDING));
             BadRows.setAside(
@@ -131,6 +144,13 @@ final class TextFiles implements InputFiles {
                 types.keySet().stream().filter(name -> !unused.contains(name)).toList(),
                 table(TextPass.Result.ROWS, upload, types),
                 notes);
+    }
+
+    private Set<String> markedTexts(SequencedMap<String, ColumnGuess> guesses) {
+        if (!(firstCutter instanceof CsvCutter csv)) {
+            return MarkedTexts.inJson(guesses);
+        }
+        return options.columns.isEmpty() ? MarkedTexts.inCsv(csv, dialect.orElseThrow(), guesses) : Set.of();
     }
 
     private FolderColumns folders() {
@@ -143,26 +163,39 @@ final class TextFiles implements InputFiles {
                 && csv.header().get(columns.indexOf(column)).isBlank();
     }
 
-    private Optional<CsvSurvey.Doubt> doubt(String column, boolean isDeclared) {
-        return survey.flatMap(seen -> seen.doubt(columns.indexOf(column), isDeclared));
+    /** Files may have their columns in different orders. The nodes know each order by its number. */
+    private int numberOf(List<String> header, InputFile file) {
+        if (!headers.contains(header)) {
+            if (!Set.copyOf(header).equals(Set.copyOf(columns))) {
+                throw new CommandException(file.name() + ", line 1: the header is not that of "
+                        + first.file().name());
+            }
+            headers.add(header);
+        }
+        return headers.indexOf(header);
     }
 
-    private void checkIsBeyondDoubt(String column, String type) {
-        doubt(column, true).filter(_ -> GuessedTypes.isNumber(type)).ifPresent(doubt -> {
-            throw new CommandException("%s, column %s: '%s' %s"
-                    .formatted(doubt.value().place(), column, doubt.value().value(), doubt.why()));
-        });
+    private Doubts doubts(Map<String, String> types, UploadClient upload, StatementRunner statements)
+            throws SQLException {
+        var doubts = new Doubts(dialect.map(CsvDialect::delimiter).orElse(','), conventions);
+        statements.query(
+                "checking numbers and dates",
+                "SELECT spellings FROM " + table(TextPass.Result.SPELLINGS, upload, types),
+                row -> doubts.add(Json.read(row.getString(1), Spellings.class)));
+        return doubts;
     }
 
-    /** A header is confirmed by words above values that are not text, unless one of its names is such a value itself. */
-    private Optional<String> noteOnHeader(GuessedTypes guessed) {
+    private static void refuse(Doubts.Doubt doubt) {
+        throw new CommandException("%s, column %s: '%s' %s"
+                .formatted(doubt.value().place(), doubt.column(), doubt.value().value(), doubt.why()));
+    }
+
+    /** No file can show that its first line is a header: a word above numbers may be a missing value. */
+    private Optional<String> noteOnHeader() {
         if (!(firstCutter instanceof CsvCutter csv) || options.header || !options.columns.isEmpty()) {
             return Optional.empty();
         }
-        if (columns.stream().anyMatch(name -> !guessed.isText(name) && !isUnnamed(name))
-                && csv.header().stream().map(Slices::utf8Slice).noneMatch(TypeGuess::looksLikeValue)) {
-            return Optional.empty();
-        }
+
         return Optional.of(
                 "The first line was taken for the header, with the names %s. If it is a row, drop the table and load again with --columns."
                         .formatted(Ascii.truncate(String.join(", ", csv.header()), NAMES_SHOWN_CHARACTERS, "...")));
@@ -185,8 +218,9 @@ final class TextFiles implements InputFiles {
     }
 
     private String table(TextPass.Result result, UploadClient upload, Map<String, String> types) {
-        FolderColumns folders = result == TextPass.Result.GUESSES ? FolderColumns.NONE : folders();
-        var pass = new TextPass(result, dialect, conventions, options.badRowsMax > 0, folders);
+        // The types of a new table's own columns are found before those of its folders.
+        FolderColumns folders = types.keySet().containsAll(folders().names()) ? folders() : FolderColumns.NONE;
+        var pass = new TextPass(result, dialect, headers, conventions, required, options.badRowsMax > 0, folders);
         String fields = types.entrySet().stream()
                 .map(column -> identifier(column.getKey()) + " " + column.getValue())
                 .collect(joining(", ", ", DESCRIPTOR(", ")"));
@@ -195,7 +229,7 @@ final class TextFiles implements InputFiles {
     }
 
     private static CsvDialect sniff(TextInput input, TextOptions options, TargetTable target) {
-        if (options.delimiter == null && isNamedJson(input)) {
+        if (options.delimiter == null && JsonLines.isNamedSo(input)) {
             throw new CommandException(
                     input.file().name() + " does not begin with a JSON object; each row must be one");
         }
@@ -206,10 +240,6 @@ final class TextFiles implements InputFiles {
             sniffer.checkNamesColumns(dialect);
         }
         return dialect;
-    }
-
-    private static boolean isNamedJson(TextInput input) {
-        return input.file().name().matches("(?i).*\\.(nd)?jsonl?(\\.(gz|zst|bz2))?");
     }
 
     private RecordCutter cutter(TextInput input) {

@@ -73,7 +73,12 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
     }
 
     boolean isParquet() {
-        return new String(start, ISO_8859_1).startsWith("PAR1") && isBinary();
+        return isParquet(start);
+    }
+
+    /** Text may begin with the same four letters. */
+    static boolean isParquet(byte[] start) {
+        return new String(start, ISO_8859_1).startsWith("PAR1") && isBinary(start);
     }
 
     /** Copies the stream to a temporary file, because Parquet is read from its end. */
@@ -87,7 +92,7 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
     }
 
     void checkIsText() {
-        if (isBinary()) {
+        if (isBinary(start)) {
             String bytes = new String(start, ISO_8859_1);
             String kind = BINARY_FORMATS.entrySet().stream()
                     .filter(format -> bytes.startsWith(format.getKey()))
@@ -113,7 +118,7 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
      * Whether the file is no text. A table in text has no zero byte outside quotes, nor these other control characters in its first
      * line.
      */
-    private boolean isBinary() {
+    private static boolean isBinary(byte[] start) {
         String bytes = new String(start, ISO_8859_1);
         String[] aroundQuotes = bytes.split("\"");
         return IntStream.range(0, aroundQuotes.length)
@@ -133,7 +138,8 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
                     .setDecompressConcatenated(true)
                     .get();
         }
-        if (signature.startsWith("(\u00b5/\u00fd")) {
+        // The second form is a frame to be skipped, with which pzstd begins.
+        if (signature.matches("(?s)(\\(\u00b5/\u00fd|[P-_]\\*M\u0018).*")) {
             return new ZstdCompressorInputStream(input);
         }
         return signature.matches("(?s)BZh[1-9]1AY&SY.*") ? new BZip2CompressorInputStream(input, true) : input;

@@ -27,13 +27,14 @@ final class UploadClient implements AutoCloseable {
         return session.id();
     }
 
-    void add(int index, InputFile file, long start, byte[] piece) {
+    void add(int index, InputFile file, int header, long start, byte[] piece) {
         if (inFlight.size() == PIECES_IN_FLIGHT) {
             HttpSession.await(inFlight.remove());
         }
-        String query = "?file=%d&start=%d&name=%s&partition=%s"
+        String query = "?file=%d&header=%d&start=%d&name=%s&partition=%s"
                 .formatted(
                         index,
+                        header,
                         start,
                         URLEncoder.encode(file.name(), UTF_8),
                         URLEncoder.encode(Json.write(file.partition().values()), UTF_8));

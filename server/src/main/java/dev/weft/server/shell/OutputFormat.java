@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
-import dev.weft.sql.io.unload.CsvFields;
+import dev.weft.sql.io.load.text.CsvFields;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.ResultSet;

@@ -3,17 +3,12 @@ package dev.weft.server.unload;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.common.io.LittleEndianDataOutputStream;
 import io.airlift.slice.Slices;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -26,8 +21,7 @@ final class ParquetJoiner implements PieceJoiner {
 
     private final CountingOutputStream out;
 
-    /** The footer's entries wait in their encoded form, which is a tenth of the size of their objects. */
-    private final List<byte[]> groups = new ArrayList<>();
+    private final FooterEntries groups = new FooterEntries();
 
     private FileMetaData footer = new FileMetaData();
     private long rows;
@@ -46,7 +40,7 @@ final class ParquetJoiner implements PieceJoiner {
         footer = Util.readFileMetaData(new ByteArrayInputStream(piece, footerStart, footerEnd - footerStart));
         for (RowGroup group : requireNonNull(footer.getRow_groups())) {
             move(group, out.getCount() - MAGIC.length);
-            groups.add(encode(group));
+            groups.append(group);
         }
         rows += footer.getNum_rows();
         out.write(piece, MAGIC.length, footerStart - MAGIC.length);
@@ -55,8 +49,9 @@ final class ParquetJoiner implements PieceJoiner {
     @Override
     public void finish() throws IOException {
         long footerStart = out.getCount();
-        Util.writeFileMetaData(
-                footer.setNum_rows(rows).setRow_groups(Lists.transform(groups, ParquetJoiner::decode)), out);
+        try (groups) {
+            Util.writeFileMetaData(footer.setNum_rows(rows).setRow_groups(groups), out);
+        }
         new LittleEndianDataOutputStream(out).writeInt(Math.toIntExact(out.getCount() - footerStart));
         out.write(MAGIC);
         out.close();
@@ -73,21 +68,6 @@ final class ParquetJoiner implements PieceJoiner {
             if (column.isSetDictionary_page_offset()) {
                 column.setDictionary_page_offset(column.getDictionary_page_offset() + distance);
             }
-        }
-    }
-
-    private static byte[] encode(RowGroup group) throws IOException {
-        var bytes = new ByteArrayOutputStream();
-        Util.writeFileMetaData(new FileMetaData(1, List.of(), group.getNum_rows(), List.of(group)), bytes);
-        return bytes.toByteArray();
-    }
-
-    private static RowGroup decode(byte[] group) {
-        try {
-            FileMetaData wrapper = Util.readFileMetaData(new ByteArrayInputStream(group));
-            return requireNonNull(wrapper.getRow_groups()).getFirst();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

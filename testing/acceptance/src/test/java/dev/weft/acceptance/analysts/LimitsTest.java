@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 final class LimitsTest {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private static final String UPLOADS = "/weft/uploads/v2";
+    private static final String UPLOADS = "/weft/uploads/v3";
 
     private static LocalCluster cluster;
 

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -174,7 +175,7 @@ final class LoadTest {
     }
 
     @Test
-    void theFirstLineIsTheHeaderAndIsShownUnlessTheValuesConfirmIt() throws IOException {
+    void theFirstLineIsTheHeaderAndIsShownUnlessTheUserConfirmsIt() throws IOException {
         Path words = write("words.csv", "Ann,red\nBob,blue\n");
         assertThat(load("words", words).orThrow().out())
                 .contains("Loaded 1 rows", "with the names Ann, red.", "--columns");
@@ -183,12 +184,16 @@ final class LoadTest {
                         .out())
                 .contains("Loaded 2 rows")
                 .doesNotContain("header");
-        assertThat(load("sure", write("sure.csv", "name,age,,\nBob,3,,\n"))
+        assertThat(load("sure", write("sure.csv", "name,age,,\nBob,3,,\n"), Path.of("--header"))
                         .orThrow()
                         .out())
                 .endsWith("Columns: name varchar, age bigint\n");
-        List<String> headless =
-                List.of("1,2\n3,4\n", "Ann,31\nBob,40\n", "Ann,,red\nBob,3,blue\n", "x,2026-01-01\ny,2026-01-02\n");
+        List<String> headless = List.of(
+                "1,2\n3,4\n",
+                "Ann,unknown\nBob,3\n",
+                "Ann,31\nBob,40\n",
+                "Ann,,red\nBob,3,blue\n",
+                "x,2026-01-01\ny,2026-01-02\n");
         for (int file = 0; file < headless.size(); file++) {
             assertThat(load("headless" + file, write("headless.csv", headless.get(file)))
                             .orThrow()
@@ -421,6 +426,80 @@ final class LoadTest {
         Files.delete(link);
         write("once.bad-rows.jsonl", "{\"line\": 2}");
         assertThat(load("once", dir).messages()).contains("the rows that a load has set aside");
+    }
+
+    @Test
+    void filesOfCsvMayHaveTheirColumnsInAnyOrderAndOfAnyName() throws IOException {
+        write("orders/k=1/a.csv", "PAR1,id\n5,1\n");
+        write("orders/k=2/b.csv", "id,PAR1\n2,6.5\n");
+        load("orders", dir.resolve("orders")).orThrow();
+        assertThat(sql.rows("TABLE orders ORDER BY id")).containsExactly(List.of(5.0, 1L, 1L), List.of(6.5, 2L, 2L));
+        write("orders/k=2/b.csv", "id,PAR1\n2,x\n");
+        assertThat(load("orders", dir.resolve("orders")).messages()).contains("b.csv, line 2, column 2 (par1): 'x'");
+    }
+
+    @Test
+    void aTornFirstLineAndAMissingValueAreSetAside() throws IOException {
+        sql.execute("CREATE TABLE torn (id bigint NOT NULL, note varchar)");
+        write("torn/a.jsonl", "te\": \"cut\"}\n{\"id\": 1}\n");
+        write("torn/b", "{\"id\": 3, \"note\": \"cut\n{\"id\": 2}\n{\"note\": \"x\"}\n");
+        Path bad = dir.resolve("bad.jsonl");
+        load("torn", dir.resolve("torn"), Path.of("--bad-rows-file=" + bad), Path.of("--max-bad-rows=3"))
+                .orThrow();
+        assertThat(sql.column("SELECT id FROM torn")).containsExactlyInAnyOrder(1L, 2L);
+        assertThat(Files.readAllLines(bad)).hasSize(3).last().asString().contains("line 3, key id", "NOT NULL");
+    }
+
+    @Test
+    void aDoubtAboutAColumnFailsALoadThatSetsRowsAside() throws IOException {
+        sql.execute("CREATE TABLE amounts (id integer, v double)");
+        Path file = write("amounts.csv", "id;v\n1;1.250\n2;980\n");
+        assertThat(load(
+                                "amounts",
+                                file,
+                                write("more.csv", "id;v\n3;3,50\n"),
+                                Path.of("--bad-rows-file=" + dir.resolve("bad")),
+                                Path.of("--max-bad-rows=1"))
+                        .messages())
+                .contains("line 2, column v: '1.250' may have a point");
+    }
+
+    @Test
+    void aFolderKeepsItsCodesButMayPadAMonth() throws IOException {
+        sql.execute("CREATE TABLE zips (v integer, n bigint)");
+        assertThat(load("zips", write("n=01234/a.csv", "v\n1\n")).messages()).contains("'01234' may be a code");
+        Path parquet = Files.write(dir.resolve("n=01234/a.parquet"), DamagedParquet.sound());
+        assertThat(load("zips", parquet).messages()).contains("'01234' may be a code");
+        assertThat(load("zips", write("n=+47/a.csv", "v\n1\n")).messages()).contains("n=+47 may be a code");
+        load("zips", parquet, Path.of("--codes-as-numbers")).orThrow();
+        load("zips", write("n=03/a.csv", "v\n1\n")).orThrow();
+        assertThat(sql.column("SELECT n FROM zips")).containsExactlyInAnyOrder(1234L, 3L);
+    }
+
+    @Test
+    void aWholeNumberInParquetIsKeptOrRefusedWhateverItsType() {
+        Path file = dir.resolve("ids.parquet");
+        LocalCluster.shared()
+                .weft(
+                        "unload",
+                        "--query=SELECT ARRAY[DOUBLE '20000001'] a, CAST(9007199254740993 AS decimal(38, 10)) b, REAL '1073741824' c",
+                        file.toString())
+                .orThrow();
+        sql.execute("CREATE TABLE narrowed (a array(real), b bigint, c real)");
+        assertThat(load("narrowed", file).messages()).contains("'20000001' may be a code");
+        sql.execute("CREATE TABLE floated (a array(double), b double, c real)");
+        assertThat(load("floated", file).messages()).contains("'9007199254740993.0000000000' may be a code");
+        sql.execute("CREATE TABLE widened (a array(double), b bigint, c decimal(18, 0))");
+        load("widened", file).orThrow();
+        assertThat(sql.longValue("SELECT CAST(c AS bigint) FROM widened")).isEqualTo(1_073_741_824);
+    }
+
+    @Test
+    void zstdMayBeginWithAFrameToSkip() throws IOException {
+        // An empty frame to skip, and then one block that holds two lines as they are.
+        byte[] file = HexFormat.of().parseHex("502a4d1800000000" + "28b52ffd2004" + "210000" + "6e0a370a");
+        load("framed", Files.write(dir.resolve("framed.csv.zst"), file)).orThrow();
+        assertThat(sql.column("SELECT n FROM framed")).containsExactly(7L);
     }
 
     @Test

@@ -3,8 +3,12 @@ package dev.weft.acceptance.commands;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +17,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -20,15 +25,28 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Takes random values of every type through {@code weft unload} and {@code weft load}, alone and inside an array, a map and a row. */
+/** Takes random values of every type through {@code weft unload} and {@code weft load}, alone and inside an array, a map and a row, into the same types and into a new table. */
 final class RoundTripTest {
     private static final int ROWS = 25;
     private static final List<String> BITS_OF_TEXT =
             List.of("a", "null", "é", "😀", "\"", "\\", ",", "\n", "\r", "\t", " ", "\0", "[", "}", ":", "'", "1.50");
+
+    /** A column of any one of these kinds of text would make a column of another type. */
+    private static final List<List<String>> LOOKALIKES = List.of(
+            List.of("1.1", "1.10", "1e0", ".5", "NaN", "-inf"),
+            List.of("5", " 5", "5 ", "", " ", "-0", "0", "NA"),
+            List.of("true", "TRUE", "False", ""),
+            List.of("2026-02-01", "01.02.2026", "2026/2/1", "1-Feb-2026", "February 1, 2026", "\t2026-02-01"),
+            List.of("12/25/2026", "1/2/2026", "01/02/2026"),
+            List.of("2026-03-01 10:00:00", "2026-03-01 10:00", "2026-03-01 10:00:00.0"),
+            List.of("2026-03-01T10:00:00Z", "2026-03-01T11:00:00+01:00"),
+            List.of("[1]", "[1.0]", "[]", "[1, 2]", "[1,2]"));
 
     private final Random random = new Random(28);
 
@@ -80,6 +98,117 @@ final class RoundTripTest {
                             .mapToObj(index -> kinds.get(index / 4).type() + " in " + columns.get(index)))
                     .isEmpty();
             assertThat(sql.longValue("SELECT count(*) FROM back")).isEqualTo(ROWS);
+
+            cluster.weft("load", schema + ".fresh", file).orThrow();
+            String merged = IntStream.range(0, columns.size())
+                    .mapToObj(index ->
+                            "count_if(%2$s(s.c%1$d) IS DISTINCT FROM %2$s(t.c%1$d) AND f.c%1$d IS NOT DISTINCT FROM g.c%1$d)"
+                                    .formatted(index, columns.get(index).contains("MAP") ? "map_entries" : ""))
+                    .collect(joining(", "));
+            assertThat(sql.rows(
+                                    "SELECT %s FROM (sent s JOIN fresh f ON s.id = f.id), (sent t JOIN fresh g ON t.id = g.id)"
+                                            .formatted(merged))
+                            .getFirst())
+                    .containsOnly(0L);
+            assertThat(sql.longValue("SELECT count(DISTINCT id) FROM fresh")).isEqualTo(ROWS);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"csv, bigint", "csv, varchar", "jsonl, bigint", "parquet, bigint"})
+    void textsThatLookLikeOtherValuesStayTexts(String format, String idType, @TempDir Path dir) {
+        String rows = IntStream.range(0, ROWS)
+                .mapToObj(row -> LOOKALIKES.stream()
+                        .map(texts -> row == 0 ? "NULL" : "'" + oneOf(texts.toArray()) + "'")
+                        .collect(joining(", ", "(CAST(%d AS %s), ".formatted(row, idType), ")")))
+                .collect(joining(", "));
+        comeBack(
+                "lookalikes_" + format + idType,
+                "SELECT * FROM (VALUES %s) t(id, a, \"b b\", c, d, e, \"f f\", g, h)".formatted(rows),
+                dir.resolve("texts." + format),
+                "TABLE %s");
+    }
+
+    @Test
+    @KnownBug(value = "unloaded-texts-come-back-as-arrays", failsWith = "array(real)")
+    void textsThatLookLikeArraysStayTextsInATableOfOnlyTexts(@TempDir Path dir) {
+        String file = dir.resolve("lists.csv").toString();
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("lookalike_arrays")) {
+            LocalCluster.shared()
+                    .weft("unload", "--query=SELECT '[1, 2]' list", file)
+                    .orThrow();
+            LocalCluster.shared().weft("load", "lookalike_arrays.fresh", file).orThrow();
+            assertThat(sql.value("SELECT typeof(list) FROM fresh")).isEqualTo("varchar");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "jsonl", "parquet"})
+    void extremeValuesComeBackOrAreRefused(String format, @TempDir Path dir) {
+        String schema = "extremes_" + format;
+        String file = dir.resolve("extremes." + format).toString();
+        LocalCluster cluster = LocalCluster.shared();
+        try (Sql sql = cluster.connectToNewSchema(schema)) {
+            sql.execute("""
+        CREATE TABLE sent AS
+        SELECT BIGINT '-9223372036854775808' a, ARRAY[REAL '3.4028235e38', REAL '1.4e-45', REAL '123456792'] b,
+               MAP(ARRAY[1.7976931348623157e308, 1152921504606846976e0], ARRAY[4.9e-324, 1e23]) c,
+               DECIMAL '-99999999999999999999999999999999999999' d, ARRAY[NUMBER '1e2000', NUMBER '-1e-2000'] e,
+               DATE '0000-01-01' f, TIMESTAMP '2262-04-11 23:47:16.854775807' g""");
+            sql.execute("CREATE TABLE back (LIKE sent)");
+            cluster.weft("unload", schema + ".sent", file).orThrow();
+            cluster.weft("load", schema + ".back", file).orThrow();
+            assertThat(sql.rows("TABLE sent EXCEPT TABLE back")).isEmpty();
+
+            sql.execute("UPDATE sent SET g = TIMESTAMP '2262-04-11 23:47:16.854775808'");
+            Command unload = cluster.weft("unload", schema + ".sent", file);
+            if (format.equals("parquet")) {
+                assertThat(unload.messages()).contains("column g has a time outside");
+            } else {
+                cluster.weft("load", schema + ".back", file).orThrow();
+                assertThat(sql.rows("TABLE sent EXCEPT TABLE back")).isEmpty();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "jsonl", "parquet"})
+    void thousandsOfColumnsComeBack(String format, @TempDir Path dir) {
+        String columns = IntStream.range(0, 2000)
+                .mapToObj(column -> oneOf("BIGINT ", "") + "'" + random.nextInt(100) + "' c" + column)
+                .collect(joining(", "));
+        comeBack("wide_" + format, "SELECT " + columns, dir.resolve("wide." + format), "TABLE %s");
+    }
+
+    /** A footer repeats a column's name for each of its fields, in each row group. */
+    @Test
+    void aLongFooterComesBack(@TempDir Path dir) throws IOException {
+        String fields = String.join(", ", Collections.nCopies(100, "n"));
+        Path file = dir.resolve("footed.parquet");
+        comeBack(
+                "footed",
+                "SELECT n, ROW(%s) %s, (SELECT array_join(array_agg(to_base64(sha512(to_big_endian_64(i))) ORDER BY i), '') FROM TABLE(sequence(1, 5000)) s(i)) || CAST(n AS varchar) t FROM TABLE(sequence(1, 230)) s(n)"
+                        .formatted(fields, "r".repeat(50_000)),
+                file,
+                "SELECT n, crc32(to_utf8(t)) FROM %s");
+        try (var input = new RandomAccessFile(file.toFile(), "r")) {
+            input.seek(input.length() - 2 * Integer.BYTES);
+            assertThat(Integer.reverseBytes(input.readInt())).isGreaterThan(16 << 20);
+        }
+    }
+
+    /** @param view shows a table, whose name it takes, in types that a new table has too */
+    private static void comeBack(String schema, String rows, Path file, String view) {
+        LocalCluster cluster = LocalCluster.shared();
+        try (Sql sql = cluster.connectToNewSchema(schema)) {
+            sql.execute("CREATE TABLE back AS %s WITH NO DATA".formatted(rows));
+            cluster.weft("unload", "--query=" + rows, file.toString()).orThrow();
+            List<List<Object>> sent = sql.rows("WITH sent AS (%s) %s".formatted(rows, view.formatted("sent")));
+            for (String table : List.of("back", "fresh")) {
+                cluster.weft("load", schema + "." + table, file.toString()).orThrow();
+                assertThat(sql.rows(view.formatted(table))).as(table).containsExactlyInAnyOrderElementsOf(sent);
+                sql.execute("DROP TABLE " + table);
+            }
         }
     }
 

@@ -230,7 +230,7 @@ final class UnloadTest {
     @Test
     void aStatementAboutAQueryDescribesItWithoutTheEncoder() {
         unload("--query=SHOW STATS FOR (SELECT 7 a)", "stats.csv").orThrow();
-        assertThat(dir.resolve("stats.csv")).content().contains("\na,,1.0,0.0,,7,7\n");
+        assertThat(dir.resolve("stats.csv")).content().contains("\na,,1.0,0.0,,\"7\",\"7\"\n");
         unload("--query=EXPLAIN SELECT 1 a, 2 a", "plan.csv").orThrow();
         assertThat(dir.resolve("plan.csv")).content().contains("columnNames = [a, a]");
     }

@@ -192,7 +192,7 @@ final class GuardedClusterTest {
         assertThat(cluster.http("https", port, "POST", "/v1/statement", "X-Trino-User", "admin")
                         .statusCode())
                 .isEqualTo(401);
-        assertThat(cluster.http("https", port, "POST", "/weft/uploads/v2", "X-Trino-User", "admin")
+        assertThat(cluster.http("https", port, "POST", "/weft/uploads/v3", "X-Trino-User", "admin")
                         .statusCode())
                 .isEqualTo(401);
         assertThat(cluster.http("http", port + 800, "POST", "/v1/statement", signedInAs("carol"))
@@ -511,7 +511,7 @@ final class GuardedClusterTest {
         user("mona", 0);
         String file =
                 Files.writeString(cluster.dir.resolve("rows.csv"), "x\n1\n2\n").toString();
-        assertThat(cluster.http("https", cluster.port(0), "POST", "/weft/uploads/v2", signedInAs("mona"))
+        assertThat(cluster.http("https", cluster.port(0), "POST", "/weft/uploads/v3", signedInAs("mona"))
                         .statusCode())
                 .isEqualTo(403);
 

@@ -13,11 +13,13 @@ import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
 import dev.weft.sql.io.load.parquet.Refusal;
 import dev.weft.sql.io.load.parquet.ValueChecks;
-import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.io.load.text.FolderColumns;
+import dev.weft.sql.io.load.text.Misreading;
 import dev.weft.sql.io.load.text.TextException;
 import dev.weft.sql.io.load.text.TextReader;
+import dev.weft.sql.io.load.text.TextRows;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.statement.WorkUnit;
@@ -48,7 +50,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * {@code read_parquet_upload(upload, folders, date_order, columns => DESCRIPTOR(...))}: the rows of files with the same columns, a row
+ * {@code read_parquet_upload(upload, folders, conventions, columns => DESCRIPTOR(...))}: the rows of files with the same columns, a row
  * group to each part. The columns are the files' own, each with its type in the table if there is one, and then the {@link FolderColumns}.
  */
 final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
@@ -60,7 +62,7 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
             String upload,
             String user,
             String folders,
-            String dateOrder,
+            String conventions,
             List<String> names,
             List<Type> types,
             List<Common> common)
@@ -77,7 +79,7 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
                 List.of(
                         textArgument("UPLOAD"),
                         Arguments.optional("FOLDERS", VARCHAR, utf8Slice(Json.write(FolderColumns.NONE))),
-                        Arguments.optional("DATE_ORDER", VARCHAR, utf8Slice(DateOrder.UNKNOWN.name())),
+                        Arguments.optional("CONVENTIONS", VARCHAR, utf8Slice(Json.write(Conventions.PLAIN))),
                         columnsArgument()),
                 store,
                 uploads);
@@ -112,7 +114,7 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
                 upload,
                 session.getUser(),
                 folders,
-                text(arguments, "DATE_ORDER"),
+                text(arguments, "CONVENTIONS"),
                 wanted.stream().map(field -> field.getName().orElseThrow()).toList(),
                 types,
                 IntStream.range(0, own.size())
@@ -188,11 +190,13 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
     }
 
     private static List<ColumnConversion> conversions(Handle handle) {
+        Conventions conventions = Json.read(handle.conventions(), Conventions.class);
         return IntStream.range(0, handle.common().size())
                 .mapToObj(index -> new ColumnConversion(
                         handle.names().get(index),
                         handle.common().get(index).type(),
-                        handle.types().get(index)))
+                        handle.types().get(index),
+                        conventions))
                 .toList();
     }
 
@@ -200,7 +204,7 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
     private static List<Block> folderValues(Handle handle, StagedFile file, int firstColumn) {
         Map<String, String> values =
                 Json.read(handle.folders(), FolderColumns.class).values(file.partition());
-        DateOrder order = DateOrder.valueOf(handle.dateOrder());
+        Conventions conventions = Json.read(handle.conventions(), Conventions.class);
         List<Block> blocks = new ArrayList<>();
         for (int column = firstColumn; column < handle.names().size(); column++) {
             String name = handle.names().get(column);
@@ -211,13 +215,15 @@ final class ReadParquet extends UploadFunction<ReadParquet.Handle> {
                 if (text == null) {
                     value.appendNull();
                 } else {
-                    FieldParser.of(type, order).parse(utf8Slice(text), value);
+                    FieldParser.of(type, conventions).parse(utf8Slice(text), TextRows.Form.FOLDER, value);
                 }
-            } catch (RuntimeException _) {
+            } catch (RuntimeException e) {
+                String problem = e instanceof Misreading
+                        ? e.getMessage()
+                        : TextReader.describe(utf8Slice(text), type, conventions.order());
                 throw new TrinoException(
                         GENERIC_USER_ERROR,
-                        TextException.ofFolder(file.name(), name, TextReader.describe(utf8Slice(text), type, order))
-                                .getMessage());
+                        TextException.ofFolder(file.name(), name, problem).getMessage());
             }
             blocks.add(value.build());
         }

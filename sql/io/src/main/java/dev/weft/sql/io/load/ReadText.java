@@ -11,6 +11,7 @@ import dev.weft.sql.io.load.text.CsvRows;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.io.load.text.FolderRows;
 import dev.weft.sql.io.load.text.JsonRows;
+import dev.weft.sql.io.load.text.Spellings;
 import dev.weft.sql.io.load.text.TextPass;
 import dev.weft.sql.io.load.text.TextReader;
 import dev.weft.sql.io.load.text.TextRows;
@@ -30,11 +31,13 @@ import io.trino.spi.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * {@code read_text_upload(upload, pass, columns => DESCRIPTOR(...))} reads CSV or JSON Lines. The pass is a {@link TextPass}
@@ -44,6 +47,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
     public record Handle(String upload, String user, String pass, List<String> names, List<Type> types)
             implements ConnectorTableFunctionHandle {}
 
+    private static final int BAD_ROWS_IN_A_PAGE = 1000;
     private static final List<Type> GUESS_TYPES = List.of(VARCHAR, BIGINT, VARCHAR);
     private static final List<Type> BAD_ROW_TYPES = List.of(VARCHAR, BIGINT, VARCHAR, VARBINARY);
 
@@ -73,6 +77,7 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
                 columns.stream().flatMap(field -> field.getType().stream()).toList());
         Descriptor result = switch (Json.read(handle.pass(), TextPass.class).result()) {
             case GUESSES -> Descriptor.descriptor(List.of("name", "position", "guess"), GUESS_TYPES);
+            case SPELLINGS -> Descriptor.descriptor(List.of("spellings"), List.of(VARCHAR));
             case BAD_ROWS -> Descriptor.descriptor(List.of("file", "line", "problem", "record"), BAD_ROW_TYPES);
             case ROWS -> Descriptor.descriptor(handle.names(), handle.types());
         };
@@ -86,8 +91,9 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
     protected List<WorkUnit> parts(StatementScope scope, Handle handle) {
         return uploads.files(handle.upload(), handle.user()).stream()
                 .flatMap(file -> file.pieces().stream()
-                        .map(piece ->
-                                partNear(piece.ref(), new StagedFile(file.name(), file.partition(), List.of(piece)))))
+                        .map(piece -> partNear(
+                                piece.ref(),
+                                new StagedFile(file.name(), file.partition(), file.header(), List.of(piece)))))
                 .toList();
     }
 
@@ -107,24 +113,38 @@ final class ReadText extends UploadFunction<ReadText.Handle> {
         TextRows own = pass.csv()
                 .<TextRows>map(dialect -> new CsvRows(
                         new CsvRecords(file.name(), piece.start(), bytes, bytes.length, true, dialect),
+                        pass.headers().get(file.header()),
                         names.subList(0, names.size() - folders.size())))
                 .orElseGet(() -> new JsonRows(file.name(), piece.start(), bytes, names, jsonColumns(handle)));
         TextRows rows = folders.isEmpty() ? own : new FolderRows(own, names, folders);
-        var reader = new TextReader(rows, pass.conventions(), pass.skipsBadRows());
+        var reader = new TextReader(rows, pass.conventions(), pass.skipsBadRows(), pass.required());
         return switch (pass.result()) {
             case GUESSES -> () -> guesses(reader.guessTypes(), piece.start());
-            case BAD_ROWS ->
-                () -> reader.nextBadRow(handle.types())
-                        .map(bad -> ResultRows.toPage(
-                                BAD_ROW_TYPES,
-                                List.of(List.of(
-                                        file.name(),
-                                        bad.line(),
-                                        bad.problem(),
-                                        bad.record().getBytes()))))
-                        .orElse(null);
+            case SPELLINGS -> () -> spellings(reader.spellings(handle.types()));
+            case BAD_ROWS -> () -> nextBadRows(reader, handle.types(), file.name());
             case ROWS -> () -> reader.nextPage(handle.types());
         };
+    }
+
+    private static Page spellings(List<Spellings> found) {
+        return found.isEmpty()
+                ? null
+                : ResultRows.toPage(
+                        List.of(VARCHAR),
+                        found.stream()
+                                .map(place -> List.<Object>of(Json.write(place)))
+                                .toList());
+    }
+
+    private static Page nextBadRows(TextReader reader, List<Type> types, String file) {
+        List<List<Object>> rows = Stream.generate(() -> reader.nextBadRow(types))
+                .limit(BAD_ROWS_IN_A_PAGE)
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .map(bad -> List.<Object>of(
+                        file, bad.line(), bad.problem(), bad.record().getBytes()))
+                .toList();
+        return rows.isEmpty() ? null : ResultRows.toPage(BAD_ROW_TYPES, rows);
     }
 
     private static Set<String> jsonColumns(Handle handle) {

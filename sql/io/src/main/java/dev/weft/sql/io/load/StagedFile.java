@@ -1,6 +1,7 @@
 package dev.weft.sql.io.load;
 
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.text.TextPass;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import java.io.IOException;
@@ -13,8 +14,9 @@ import java.util.function.Predicate;
  *
  * @param name as the client knows the file, for error messages only
  * @param partition the values of the columns that the file's folders name, each of which may be null
+ * @param header which of a {@link TextPass}'s headers a file of CSV has
  */
-record StagedFile(String name, List<String> partition, List<Piece> pieces) {
+record StagedFile(String name, List<String> partition, int header, List<Piece> pieces) {
     /** @param start the number of its first line in text, and the offset of its first byte in Parquet */
     record Piece(long start, FileRef ref) {
         long end() {
@@ -23,7 +25,8 @@ record StagedFile(String name, List<String> partition, List<Piece> pieces) {
     }
 
     StagedFile keeping(Predicate<Piece> wanted) {
-        return new StagedFile(name, partition, pieces.stream().filter(wanted).toList());
+        return new StagedFile(
+                name, partition, header, pieces.stream().filter(wanted).toList());
     }
 
     long size() {

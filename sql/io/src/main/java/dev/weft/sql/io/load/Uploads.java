@@ -29,17 +29,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * The uploads under way on this gateway, version 2 of their protocol. The arguments of the functions that read them are a part of it.
+ * The uploads under way on this gateway, version 3 of their protocol. The arguments of the functions that read them are a part of it.
  *
  * <pre>
- * POST   /weft/uploads/v2                          begins one, and returns its id
- * PUT    /weft/uploads/v2/ID?file=N&name=&start=   stages a piece of the Nth file; &partition= is a JSON array
- * GET    /weft/uploads/v2/ID                       keeps it from expiring
- * DELETE /weft/uploads/v2/ID                       frees its pieces
+ * POST   /weft/uploads/v3                          begins one, and returns its id
+ * PUT    /weft/uploads/v3/ID?file=N&name=&start=   stages a piece of the Nth file; &partition= is a JSON array, and &header= a number
+ * GET    /weft/uploads/v3/ID                       keeps it from expiring
+ * DELETE /weft/uploads/v3/ID                       frees its pieces
  * </pre>
  */
 public final class Uploads implements WebService {
-    public static final String PATH = "/weft/uploads/v2";
+    public static final String PATH = "/weft/uploads/v3";
     public static final int PIECE_BYTES_MAX = 8 << 20;
     public static final Duration IDLE_MAX = Duration.ofMinutes(2);
 
@@ -86,9 +86,9 @@ public final class Uploads implements WebService {
     @Override
     public Response answer(Request request) throws IOException {
         List<String> path = request.path();
-        if (path.isEmpty() || !path.getFirst().equals("v2")) {
+        if (path.isEmpty() || !path.getFirst().equals("v3")) {
             throw new IllegalArgumentException(
-                    "This gateway speaks version 2 of the upload protocol; use its version of weft");
+                    "This gateway speaks version 3 of the upload protocol; use its version of weft");
         }
         if (path.size() == 1 && request.method().equals("POST")) {
             return text(begin(request.user()));
@@ -110,6 +110,7 @@ public final class Uploads implements WebService {
                     .forEach((file, pieces) -> files.add(new StagedFile(
                             upload.files().get(file).name(),
                             upload.files().get(file).partition(),
+                            upload.files().get(file).header(),
                             List.copyOf(pieces.values()))));
         }
         return files;
@@ -137,6 +138,7 @@ public final class Uploads implements WebService {
     private void stage(Upload upload, Request request) throws IOException {
         long file = Long.parseLong(request.parameters().get("file"));
         long start = Long.parseLong(request.parameters().get("start"));
+        int header = Integer.parseInt(request.parameters().getOrDefault("header", "0"));
         String[] partition = Json.read(request.parameters().getOrDefault("partition", "[]"), String[].class);
         if (request.parameters().values().stream().mapToInt(String::length).sum() > NAME_LENGTH_MAX) {
             throw new IllegalArgumentException(
@@ -158,7 +160,8 @@ public final class Uploads implements WebService {
                 upload.files()
                         .put(
                                 file,
-                                new StagedFile(request.parameters().get("name"), Arrays.asList(partition), List.of()));
+                                new StagedFile(
+                                        request.parameters().get("name"), Arrays.asList(partition), header, List.of()));
                 upload.pieces().computeIfAbsent(file, _ -> new TreeMap<>()).put(start, piece);
             }
         }

@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.joining;
 
 import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.CsvDialect;
+import dev.weft.sql.io.load.text.CsvFields;
 import dev.weft.sql.io.load.text.CsvRecords;
+import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.TextMarks;
 import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -13,6 +16,8 @@ import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.type.Type;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** A file of CSV with its header, or of JSON Lines. It mostly fits one fragment. */
 final class TextPiece implements PieceWriter {
@@ -29,11 +34,23 @@ final class TextPiece implements PieceWriter {
         this.types = types;
         this.csv = csv;
         if (csv) {
-            file.writeBytes(names.stream()
-                    .map(name -> name.matches("\\w+") ? name : CsvFields.quoted(name))
-                    .collect(joining(",", "", "\n"))
-                    .getBytes(UTF_8));
+            file.writeBytes(header().getBytes(UTF_8));
         }
+    }
+
+    /** Needless quotes around a name mark a column of text. They would mark nothing if all names had them. */
+    private String header() {
+        IntPredicate staysBare = column -> TextMarks.isPlainName(names.get(column)) && !isText(types.get(column));
+        boolean canMark = IntStream.range(0, names.size()).anyMatch(staysBare);
+        return IntStream.range(0, names.size())
+                .mapToObj(column -> (canMark ? staysBare.test(column) : TextMarks.isPlainName(names.get(column)))
+                        ? names.get(column)
+                        : CsvFields.quoted(names.get(column)))
+                .collect(joining(",", "", "\n"));
+    }
+
+    private static boolean isText(Type type) {
+        return FieldParser.holdsText(type) || FieldParser.isJson(type);
     }
 
     @Override
@@ -65,7 +82,7 @@ final class TextPiece implements PieceWriter {
 
     private byte[] jsonRecord(Page page, int row) {
         line.setLength(0);
-        TextValues.appendObject(names, types, page::getBlock, row, line);
+        TextValues.appendRecord(names, types, page, row, line);
         return line.toString().getBytes(UTF_8);
     }
 
@@ -103,9 +120,11 @@ final class TextPiece implements PieceWriter {
         return line.toString();
     }
 
-    /** Without quotes, a load would ask whether a text such as NA means NULL. */
+    /** Without quotes, a load would ask whether a text such as NA means NULL, and make a number of one such as 1.10. */
     private static boolean needsQuotes(Type type, String text) {
         return !TextValues.isLiteral(type, text)
-                && (CsvFields.needsQuotes(text) || Conventions.mayMeanNull(Slices.utf8Slice(text)));
+                && (CsvFields.needsQuotes(text)
+                        || Conventions.mayMeanNull(Slices.utf8Slice(text))
+                        || (isText(type) && TextMarks.mayBeValue(text)));
     }
 }

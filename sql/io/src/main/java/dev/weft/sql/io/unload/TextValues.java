@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.weft.sql.io.load.Uploads;
 import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.TextMarks;
 import dev.weft.sql.io.load.text.ValueSyntax;
 import io.airlift.slice.Slice;
+import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.SqlMap;
 import io.trino.spi.block.SqlRow;
@@ -30,7 +32,7 @@ import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.IntConsumer;
 
 /** Spells values as {@code weft load} reads them, and refuses those that it would not read back. */
 final class TextValues {
@@ -63,12 +65,11 @@ final class TextValues {
         };
     }
 
-    static void appendObject(
-            List<String> names, List<Type> types, IntFunction<Block> fields, int position, StringBuilder out) {
+    private static void appendObject(List<String> names, IntConsumer appendField, StringBuilder out) {
         out.append('{');
         for (int field = 0; field < names.size(); field++) {
             appendKey(field, names.get(field), out);
-            appendJson(types.get(field), fields.apply(field), position, out);
+            appendField.accept(field);
         }
         out.append('}');
     }
@@ -78,6 +79,24 @@ final class TextValues {
             throw refusal("a row is longer than the %d MB that can be read back from text; unload to Parquet"
                     .formatted(Uploads.PIECE_BYTES_MAX >> 20));
         }
+    }
+
+    /** Writes a row of JSON Lines. A text that looks like a date begins with an escape, which any reader undoes, and by which a new table keeps it as text. */
+    static void appendRecord(List<String> names, List<Type> types, Page page, int position, StringBuilder out) {
+        appendObject(
+                names,
+                field -> {
+                    Block values = page.getBlock(field);
+                    int first = out.length() + 1;
+                    appendJson(types.get(field), values, position, out);
+                    if (FieldParser.holdsText(types.get(field))
+                            && !values.isNull(position)
+                            && out.charAt(first) != '\\'
+                            && TextMarks.mayBeTime(text(types.get(field), values, position))) {
+                        out.replace(first, first + 1, "\\u" + HexFormat.of().toHexDigits(out.charAt(first)));
+                    }
+                },
+                out);
     }
 
     private static void appendJson(Type type, Block values, int position, StringBuilder out) {
@@ -93,9 +112,11 @@ final class TextValues {
                 SqlRow fields = row.getObject(values, position);
                 appendObject(
                         FileTypes.fieldNames(row),
-                        row.getFieldTypes(),
-                        fields::getRawFieldBlock,
-                        fields.getRawIndex(),
+                        field -> appendJson(
+                                row.getFields().get(field).getType(),
+                                fields.getRawFieldBlock(field),
+                                fields.getRawIndex(),
+                                out),
                         out);
             }
             default -> appendScalar(type, text(type, values, position), out);

@@ -63,12 +63,13 @@ final class UploadsFuzzTest {
                 .run(input -> {
                     var cutter = new CsvCutter(
                             "f.csv", new ByteArrayInputStream(input), DIALECT, input.length % 2 == 0 ? 128 : 1 << 15);
-                    cutter.showTo(new CsvSurvey(cutter.header().size(), DIALECT, Conventions.PLAIN)::add);
+                    cutter.showTo(new CsvSurvey(cutter.header().size(), DIALECT)::add);
                     List<Type> types = IntStream.range(0, cutter.header().size())
                             .mapToObj(column -> TYPES.get(column % TYPES.size()))
                             .toList();
                     for (var cut = cutter.next(); cut.isPresent(); cut = cutter.next()) {
                         reader(cut.get(), cutter).guessTypes();
+                        reader(cut.get(), cutter).spellings(types);
                         TextReader reader = reader(cut.get(), cutter);
                         while (reader.nextPage(types) != null) {
                             // All that is checked is that the reading ends.

@@ -1,7 +1,10 @@
 package dev.weft.sql.io.load.parquet;
 
-import dev.weft.sql.io.load.text.DateOrder;
+import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.Misreading;
+import dev.weft.sql.io.load.text.NumberMeaning;
+import dev.weft.sql.io.load.text.TextRows;
 import dev.weft.sql.tables.parquet.StoredType;
 import io.airlift.slice.SliceUtf8;
 import io.trino.spi.block.Block;
@@ -13,6 +16,7 @@ import io.trino.spi.type.Decimals;
 import io.trino.spi.type.DoubleType;
 import io.trino.spi.type.IntegerType;
 import io.trino.spi.type.LongTimestamp;
+import io.trino.spi.type.NumberType;
 import io.trino.spi.type.RealType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.SmallintType;
@@ -51,10 +55,12 @@ public final class ColumnConversion {
     private final String column;
     private final Type inFile;
     private final Type inTable;
+    private final Conventions conventions;
     private final ValueStep whole;
 
     /** @throws Refusal if INSERT would give the values another meaning */
-    public ColumnConversion(String column, Type inFile, Type inTable) {
+    public ColumnConversion(String column, Type inFile, Type inTable, Conventions conventions) {
+        this.conventions = conventions;
         this.column = column;
         this.inFile = inFile;
         this.inTable = inTable;
@@ -70,8 +76,9 @@ public final class ColumnConversion {
     public Block apply(Block values) {
         try {
             return whole.apply(values);
-        } catch (RuntimeException _) {
+        } catch (RuntimeException e) {
             throw new Refusal("the column " + column + " holds a value that is not a valid " + inTable.getDisplayName()
+                    + (e instanceof Misreading ? ": " + e.getMessage() : "")
                     + (inFile.equals(FileType.DURATION) ? ", which keeps milliseconds; load it into a varchar" : ""));
         }
     }
@@ -81,8 +88,11 @@ public final class ColumnConversion {
             return new ValueStep(from, Optional.empty());
         }
         if (from instanceof VarcharType && KEPT_AS_TEXT.contains(to.getBaseName())) {
-            FieldParser parser = FieldParser.of(to, DateOrder.UNKNOWN);
-            return new ValueStep(to, Optional.of((values, at, out) -> parser.parse(from.getSlice(values, at), out)));
+            FieldParser parser = FieldParser.of(to, conventions);
+            return new ValueStep(
+                    to,
+                    Optional.of((values, at, out) ->
+                            parser.parse(from.getSlice(values, at), TextRows.Form.JSON_STRING, out)));
         }
         // INSERT matches the fields of a row by position, and takes a time without a zone to be in the client's zone.
         boolean nested =
@@ -105,10 +115,21 @@ public final class ColumnConversion {
                     from,
                     (values, at) -> SliceUtf8.countCodePoints(from.getSlice(values, at)) <= text.getBoundedLength());
         }
-        if (Scalars.isFloating(to)
-                && (holdsOnlyWholes(from) || from instanceof DecimalType whole && whole.getScale() == 0)) {
-            // Only a fraction may be rounded. A whole number may be an identifier.
-            return checking(from, (values, at) -> Scalars.isKeptBy(to, (Number) Scalars.read(from, values, at)));
+        if (Scalars.isFloating(to) && FieldParser.isNumber(from) && !(from instanceof RealType)) {
+            return new ValueStep(from, Optional.of((values, at, out) -> {
+                NumberMeaning.check((Number) Scalars.read(from, values, at), from, to, conventions);
+                ValueStep.copyAsItIs(values, at, out);
+            }));
+        }
+        if (Scalars.isFloating(from) && (to instanceof DecimalType || to instanceof NumberType)) {
+            // INSERT would go by the shortest spelling, which ends a long whole number in zeros.
+            FieldParser parser = FieldParser.of(to, conventions);
+            return new ValueStep(
+                    to,
+                    Optional.of((values, at, out) -> parser.parse(
+                            NumberMeaning.spelling((Number) Scalars.read(from, values, at), from),
+                            TextRows.Form.JSON_VALUE,
+                            out)));
         }
         return holdsOnlyWholes(to) && !holdsOnlyWholes(from)
                 ? checking(from, (values, at) -> isWhole(from, values, at))

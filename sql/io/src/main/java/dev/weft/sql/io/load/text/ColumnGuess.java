@@ -12,8 +12,10 @@ import java.util.Optional;
  * @param words how many others there are
  * @param stray the first value that is no number as it stands
  */
-public record ColumnGuess(long types, Optional<Sighting> missing, long numbers, long words, Optional<Sighting> stray) {
-    public static final ColumnGuess UNSEEN = new ColumnGuess(TypeGuess.ALL, Optional.empty(), 0, 0, Optional.empty());
+public record ColumnGuess(
+        long types, Optional<Sighting> missing, long numbers, long words, Optional<Sighting> stray, TextMarks marks) {
+    public static final ColumnGuess UNSEEN =
+            new ColumnGuess(TypeGuess.ALL, Optional.empty(), 0, 0, Optional.empty(), TextMarks.NONE);
 
     public ColumnGuess and(ColumnGuess other) {
         return new ColumnGuess(
@@ -21,7 +23,8 @@ public record ColumnGuess(long types, Optional<Sighting> missing, long numbers, 
                 Sighting.earlier(missing, other.missing),
                 numbers + other.numbers,
                 words + other.words,
-                Sighting.earlier(stray, other.stray));
+                Sighting.earlier(stray, other.stray),
+                marks.and(other.marks));
     }
 
     /** The value that keeps a column of mostly numbers from being one. */
@@ -37,6 +40,7 @@ public record ColumnGuess(long types, Optional<Sighting> missing, long numbers, 
         private Optional<Sighting> missing = Optional.empty();
         private long numbers;
         private long words;
+        private TextMarks marks = TextMarks.NONE;
         private Optional<Sighting> stray = Optional.empty();
 
         Builder(String file, Conventions conventions) {
@@ -44,7 +48,15 @@ public record ColumnGuess(long types, Optional<Sighting> missing, long numbers, 
             this.conventions = conventions;
         }
 
-        void add(Slice text, TextRows.Form form, long line) {
+        void add(TextRows rows, int column) {
+            Slice text = rows.field(column);
+            if (text != null) {
+                marks = marks.with(rows, column, text);
+                add(text, rows.form(column), rows.line());
+            }
+        }
+
+        private void add(Slice text, TextRows.Form form, long line) {
             Slice word = ValueSyntax.trim(text);
             if (word.length() == 0 || conventions.isNull(text)) {
                 return;
@@ -74,7 +86,7 @@ public record ColumnGuess(long types, Optional<Sighting> missing, long numbers, 
         }
 
         ColumnGuess build() {
-            return new ColumnGuess(types, missing, numbers, words, stray);
+            return new ColumnGuess(types, missing, numbers, words, stray, marks);
         }
     }
 }

@@ -43,8 +43,10 @@ public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls,
 
     /** A field as SQL would spell it, if it is a number. */
     Slice numeral(Slice field, TextRows.Form form) {
-        boolean marked =
-                mark != DecimalMark.UNKNOWN && form != TextRows.Form.JSON_VALUE && form != TextRows.Form.FOLDER;
+        // A folder may have been named by another program than the one that wrote its files.
+        boolean marked = mark != DecimalMark.UNKNOWN
+                && form != TextRows.Form.JSON_VALUE
+                && (form != TextRows.Form.FOLDER || mark.spells(field.toStringUtf8()));
         if (!marked && !codesAreNumbers) {
             return field;
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ public final class CsvCutter implements RecordCutter {
     private final byte[] buffer;
     private final List<String> header = new ArrayList<>();
     private Consumer<CsvRecords> observer = _ -> {};
+    private final BitSet quotedNames = new BitSet();
     private int filled;
     private long line = 1;
 
@@ -73,6 +75,7 @@ public final class CsvCutter implements RecordCutter {
             if (name != null && !ValueSyntax.isText(name)) {
                 throw records.fault(String.valueOf(field + 1), TextReader.NOT_TEXT);
             }
+            quotedNames.set(field, records.isQuoted(field));
             header.add(name == null ? "" : name.toStringUtf8());
         }
         consume(records);
@@ -80,6 +83,10 @@ public final class CsvCutter implements RecordCutter {
 
     public List<String> header() {
         return List.copyOf(header);
+    }
+
+    public boolean hasQuotedName(int column) {
+        return quotedNames.get(column);
     }
 
     /** Shows each record that is cut from now on to an observer. */

@@ -58,13 +58,13 @@ public final class CsvRecords {
         for (int start = position; ; ) {
             int end = isQuote(start) ? endOfQuoted(start) : endOfPlain(start);
             // A line feed may yet follow a carriage return.
-            if (!endsFile && (end == length || end == length - 1 && bytes[end] == '\r')) {
+            if (!endsFile && (end == length || end >= length - 2 && bytes[end] == '\r' && bytes[length - 1] == '\r')) {
                 return false;
             }
             addField(start, end);
             if (end == length || bytes[end] != delimiter) {
                 recordEnd = end;
-                position = Math.min(length, end + (isReturnAndFeed(end) ? 2 : 1));
+                position = Math.min(length, end + lengthOfLineEnd(end));
                 nextLine += lineBreaks + 1;
                 return true;
             }
@@ -199,6 +199,11 @@ public final class CsvRecords {
 
     private boolean isQuote(int at) {
         return at < length && bytes[at] == '"' && dialect.quotes() != CsvDialect.Quotes.NONE;
+    }
+
+    /** Python on Windows may end its lines with two carriage returns and a line feed. */
+    private int lengthOfLineEnd(int at) {
+        return isReturnAndFeed(at) ? 2 : isReturnAndFeed(at + 1) && bytes[at] == '\r' ? 3 : 1;
     }
 
     private boolean isReturnAndFeed(int at) {

@@ -1,11 +1,35 @@
 package dev.weft.sql.io.load.text;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** CSV records, each of which must have one field for each column. */
-public record CsvRows(CsvRecords records, List<String> names) implements TextRows {
+/**
+ * CSV records, each of which must have one field for each column.
+ *
+ * @param header the names of the fields
+ * @param names the same names, in the order of the columns that are wanted
+ * @param fields which field each column is
+ */
+public record CsvRows(CsvRecords records, List<String> header, List<String> names, ImmutableIntArray fields)
+        implements TextRows {
+    public CsvRows(CsvRecords records, List<String> names) {
+        this(records, names, names);
+    }
+
+    public CsvRows(CsvRecords records, List<String> header, List<String> names) {
+        this(
+                records,
+                header,
+                names,
+                ImmutableIntArray.copyOf(
+                        header.equals(names)
+                                ? IntStream.range(0, names.size())
+                                : names.stream().mapToInt(header::indexOf)));
+    }
+
     /** Moves to the next record. It skips blank lines, except in a file of one column, where they are NULLs. */
     @Override
     public boolean next() {
@@ -13,12 +37,12 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
             records.checkIsWellFormed();
             if (records.fields() == names.size()) {
                 if (repeatsHeader()) {
-                    throw fault(0, "the header is repeated; give the files one by one instead of joining them");
+                    throw faultInField(0, "the header is repeated; give the files one by one instead of joining them");
                 }
                 return true;
             }
             if (!records.isBlank()) {
-                throw fault(
+                throw faultInField(
                         Math.min(records.fields(), names.size()),
                         "the header has " + names.size() + " fields, but this record has " + records.fields()
                                 + likelyCause());
@@ -34,12 +58,12 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
 
     @Override
     public Slice field(int column) {
-        return records.field(column);
+        return records.field(fields.get(column));
     }
 
     @Override
     public Form form(int column) {
-        return records.isQuoted(column) ? Form.QUOTED : Form.BARE;
+        return records.isQuoted(fields.get(column)) ? Form.QUOTED : Form.BARE;
     }
 
     @Override
@@ -59,7 +83,11 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
 
     @Override
     public TextException fault(int column, String problem) {
-        return records.fault((column + 1) + (column < names.size() ? " (" + names.get(column) + ")" : ""), problem);
+        return faultInField(fields.get(column), problem);
+    }
+
+    private TextException faultInField(int field, String problem) {
+        return records.fault((field + 1) + (field < header.size() ? " (" + header.get(field) + ")" : ""), problem);
     }
 
     private String likelyCause() {
@@ -76,7 +104,7 @@ public record CsvRows(CsvRecords records, List<String> names) implements TextRow
     private boolean repeatsHeader() {
         for (int column = names.size() - 1; column >= 0; column--) {
             Slice text = records.field(column);
-            String name = names.get(column);
+            String name = header.get(column);
             if (text == null
                     || text.length() < name.length()
                     || isLongerWord(text, name)

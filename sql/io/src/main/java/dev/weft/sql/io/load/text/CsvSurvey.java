@@ -15,26 +15,27 @@ public final class CsvSurvey {
     private static final Pattern TOTAL =
             Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal):?\\s*");
 
-    /** @param why completes a sentence that begins with the value */
-    public record Doubt(Sighting value, String why) {}
-
     private final int width;
-    private final NumberDoubts numbers;
+    private final boolean knowsQuotes;
     private final BitSet filled = new BitSet();
+    private long joinedRows;
+    private String firstJoinedRow = "";
     private long emptyRows;
     private String firstEmptyRow = "";
     private Optional<Sighting> total = Optional.empty();
 
-    public CsvSurvey(int width, CsvDialect dialect, Conventions conventions) {
+    public CsvSurvey(int width, CsvDialect dialect) {
         this.width = width;
-        numbers = new NumberDoubts(width, dialect.delimiter(), conventions);
+        knowsQuotes = dialect.quotes() != CsvDialect.Quotes.UNKNOWN;
     }
 
     public void add(CsvRecords record) {
         if (record.fields() != width || !record.isWellFormed()) {
             return;
         }
-        numbers.add(record);
+        if (record.spansLines() && !knowsQuotes && joinedRows++ == 0) {
+            firstJoinedRow = record.place();
+        }
         for (int column = filled.nextClearBit(0); column < width; column = filled.nextClearBit(column + 1)) {
             filled.set(column, record.field(column) != null);
         }
@@ -61,18 +62,16 @@ public final class CsvSurvey {
         return !filled.get(column);
     }
 
-    /**
-     * Why the column should not be read as numbers, though it could be.
-     *
-     * @param isDeclared whether a table says that it holds numbers
-     */
-    public Optional<Doubt> doubt(int column, boolean isDeclared) {
-        return numbers.about(column, isDeclared);
-    }
-
-    /** Points out the rows that a spreadsheet may have left, and that may as well be data. */
+    /** Points out the rows that a spreadsheet may have left or stray quotes have joined, and that may as well be data. */
     public List<String> notes() {
         List<String> notes = new ArrayList<>();
+        if (joinedRows > 0) {
+            notes.add(String.format(
+                    Locale.ROOT,
+                    "In %,d rows, quotes join several lines, first at %s. If each line is a row, remove what was loaded and load again with --quotes none.",
+                    joinedRows,
+                    firstJoinedRow));
+        }
         if (emptyRows > 0) {
             notes.add(String.format(
                     Locale.ROOT,

@@ -40,35 +40,61 @@ import java.util.Locale;
 /** Reads one field as a value of one type, rounding as a cast would. Text that is no such value makes it throw. */
 @FunctionalInterface
 public interface FieldParser {
-    void parse(Slice text, BlockBuilder out);
+    /** @throws Misreading if the text is such a value, but may mean another */
+    void parse(Slice text, TextRows.Form form, BlockBuilder out);
 
-    static FieldParser of(Type type, DateOrder order) {
+    static FieldParser of(Type type, Conventions conventions) {
         return switch (type) {
-            case BooleanType _ -> (text, out) -> type.writeBoolean(out, ValueSyntax.bool(word(text)));
+            case ArrayType array -> NestedParsers.arrayOf(array, conventions);
+            case MapType map -> NestedParsers.mapOf(map, conventions);
+            case RowType row -> NestedParsers.rowOf(row, conventions);
+            case Type _
+            when isNumber(type) -> {
+                FieldParser numerals = ofScalar(type, conventions.order());
+                yield (text, form, out) ->
+                        numerals.parse(NumberMeaning.numeral(text, form, type, conventions), form, out);
+            }
+            default -> ofScalar(type, conventions.order());
+        };
+    }
+
+    private static FieldParser ofScalar(Type type, DateOrder order) {
+        return switch (type) {
+            case BooleanType _ -> (text, _, out) -> type.writeBoolean(out, ValueSyntax.bool(word(text)));
             case BigintType _, IntegerType _, SmallintType _, TinyintType _ ->
-                (text, out) -> type.writeLong(out, integer(text));
-            case RealType real -> (text, out) -> real.writeFloat(out, ValueSyntax.floatValue(word(text)));
-            case DoubleType _ -> (text, out) -> type.writeDouble(out, floating(text));
-            case DecimalType decimal -> (text, out) -> writeDecimal(decimal, ValueSyntax.decimal(word(text)), out);
-            case NumberType _ -> (text, out) -> type.writeObject(out, number(word(text)));
-            case DateType _ -> (text, out) -> type.writeLong(out, day(text, order));
-            case TimeType time -> (text, out) -> TimeParsers.time(time, word(text), out);
-            case TimeWithTimeZoneType time -> (text, out) -> TimeParsers.zonedTime(time, word(text), out);
-            case TimestampType time -> (text, out) -> writeTimestamp(time, text, order, out);
+                (text, _, out) -> type.writeLong(out, integer(text));
+            case RealType real -> (text, _, out) -> real.writeFloat(out, ValueSyntax.floatValue(word(text)));
+            case DoubleType _ -> (text, _, out) -> type.writeDouble(out, floating(text));
+            case DecimalType decimal -> (text, _, out) -> writeDecimal(decimal, ValueSyntax.decimal(word(text)), out);
+            case NumberType _ -> (text, _, out) -> type.writeObject(out, number(word(text)));
+            case DateType _ -> (text, _, out) -> type.writeLong(out, day(text, order));
+            case TimeType time -> (text, _, out) -> TimeParsers.time(time, word(text), out);
+            case TimeWithTimeZoneType time -> (text, _, out) -> TimeParsers.zonedTime(time, word(text), out);
+            case TimestampType time -> (text, _, out) -> writeTimestamp(time, text, order, out);
             case TimestampWithTimeZoneType time ->
-                (text, out) -> TimeParsers.zonedTimestamp(time, word(text), order, out);
+                (text, _, out) -> TimeParsers.zonedTimestamp(time, word(text), order, out);
             case UuidType _ ->
-                (text, out) -> type.writeSlice(out, UuidType.javaUuidToTrinoUuid(ValueSyntax.uuid(word(text))));
-            case CharType padded -> (text, out) -> writePadded(padded, text, out);
-            case VarcharType varchar -> (text, out) -> writeText(varchar, text, out);
+                (text, _, out) -> type.writeSlice(out, UuidType.javaUuidToTrinoUuid(ValueSyntax.uuid(word(text))));
+            case CharType padded -> (text, _, out) -> writePadded(padded, text, out);
+            case VarcharType varchar -> (text, _, out) -> writeText(varchar, text, out);
             case VarbinaryType _ ->
-                (text, out) ->
+                (text, _, out) ->
                         type.writeSlice(out, Slices.wrappedBuffer(HexFormat.of().parseHex(word(text))));
-            case ArrayType array -> NestedParsers.arrayOf(array, order);
-            case MapType map -> NestedParsers.mapOf(map, order);
-            case RowType row -> NestedParsers.rowOf(row, order);
+
             default -> ofEnginesType(type);
         };
+    }
+
+    static boolean isNumber(Type type) {
+        return switch (type) {
+            case TinyintType _, SmallintType _, IntegerType _, BigintType _ -> true;
+            case RealType _, DoubleType _, DecimalType _, NumberType _ -> true;
+            default -> false;
+        };
+    }
+
+    static boolean holdsText(Type type) {
+        return type instanceof VarcharType || type instanceof CharType || type instanceof VarbinaryType;
     }
 
     static boolean isNested(Type type) {
@@ -91,14 +117,14 @@ public interface FieldParser {
     /** These types have no published class. A column of a type that has no text can still be NULL, or be left out. */
     private static FieldParser ofEnginesType(Type type) {
         return switch (type.getBaseName()) {
-            case StandardTypes.JSON -> (text, out) -> type.writeSlice(out, ValueSyntax.json(text));
-            case StandardTypes.IPADDRESS -> (text, out) -> type.writeSlice(out, ValueSyntax.address(word(text)));
+            case StandardTypes.JSON -> (text, _, out) -> type.writeSlice(out, ValueSyntax.json(text));
+            case StandardTypes.IPADDRESS -> (text, _, out) -> type.writeSlice(out, ValueSyntax.address(word(text)));
             case StandardTypes.INTERVAL_DAY_TO_SECOND ->
-                (text, out) -> type.writeLong(out, TimeParsers.millis(word(text)));
+                (text, _, out) -> type.writeLong(out, TimeParsers.millis(word(text)));
             case StandardTypes.INTERVAL_YEAR_TO_MONTH ->
-                (text, out) -> type.writeLong(out, TimeParsers.months(word(text)));
+                (text, _, out) -> type.writeLong(out, TimeParsers.months(word(text)));
             default ->
-                (_, _) -> {
+                (_, _, _) -> {
                     throw new IllegalArgumentException();
                 };
         };
@@ -130,7 +156,7 @@ public interface FieldParser {
 
     private static TrinoNumber number(String text) {
         if (text.chars().anyMatch(Character::isDigit)) {
-            return TrinoNumber.from(ValueSyntax.decimal(text));
+            return TrinoNumber.from(ValueSyntax.number(text));
         }
         double named = ValueSyntax.doubleValue(text);
         return TrinoNumber.from(

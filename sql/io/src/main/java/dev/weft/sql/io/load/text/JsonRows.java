@@ -43,6 +43,7 @@ public final class JsonRows implements TextRows {
     private final Map<String, Integer> columns = new HashMap<>();
     private final Map<Integer, Slice> values = new HashMap<>();
     private final BitSet strings = new BitSet();
+    private final BitSet escaped = new BitSet();
     private int start;
     private int end = -1;
     private long line;
@@ -103,6 +104,11 @@ public final class JsonRows implements TextRows {
         return strings.get(column) ? Form.JSON_STRING : Form.JSON_VALUE;
     }
 
+    /** Whether the current row's value is a string whose first character is escaped. */
+    boolean beginsWithEscape(int column) {
+        return escaped.get(column);
+    }
+
     @Override
     public String file() {
         return file;
@@ -150,6 +156,8 @@ public final class JsonRows implements TextRows {
                     throw fault(column, "the key is given twice");
                 }
                 strings.set(column, parser.nextToken() == JsonToken.VALUE_STRING);
+                escaped.set(column, text.startsWith("\"\\", (int)
+                        parser.currentTokenLocation().getCharOffset()));
                 values.put(column, value(parser, text, column));
             }
             if (parser.nextToken() != null) {

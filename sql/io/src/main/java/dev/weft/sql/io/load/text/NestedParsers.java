@@ -1,6 +1,8 @@
 package dev.weft.sql.io.load.text;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.weft.sql.io.load.text.TextRows.Form.JSON_STRING;
+import static dev.weft.sql.io.load.text.TextRows.Form.JSON_VALUE;
 
 import io.airlift.slice.Slice;
 import io.trino.spi.block.ArrayBlockBuilder;
@@ -10,23 +12,18 @@ import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
-import java.io.Serial;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Reads arrays, maps and rows that are written as JSON. A value inside them is kept or refused just as a column's value is. */
 final class NestedParsers {
     private static final ScopedValue<int[]> OMITTED_FIELDS = ScopedValue.newInstance();
 
-    /** A record's text does not bound the memory of the fields that it leaves out, so those are counted. */
-    static final class TooManyOmissions extends RuntimeException {
-        @Serial
-        private static final long serialVersionUID = 1;
+    /** A piece of a list that has single quotes, as Python and DuckDB print one. */
+    private static final Pattern IN_SINGLE_QUOTES = Pattern.compile("(?s)'.*|.*'\\)?");
 
-        TooManyOmissions() {
-            super("the rows inside this record leave out more than a million fields");
-        }
-    }
+    private static final Pattern PYTHONS_NULL = Pattern.compile("(?s)(?:None|nan|NaT|<NA>)(?:\\s.*)?");
 
     private NestedParsers() {}
 
@@ -35,37 +32,56 @@ final class NestedParsers {
         ScopedValue.where(OMITTED_FIELDS, new int[1]).run(parsing);
     }
 
-    static FieldParser arrayOf(ArrayType type, DateOrder order) {
-        FieldParser parser = inside(type.getElementType(), order);
-        return (text, out) -> {
-            List<Slice> elements = ValueSyntax.elements(ValueSyntax.trim(text));
-            ((ArrayBlockBuilder) out).buildEntry(entry -> elements.forEach(element -> parser.parse(element, entry)));
+    static FieldParser arrayOf(ArrayType type, Conventions conventions) {
+        FieldParser parser = inside(type.getElementType(), conventions);
+        return (text, _, out) -> {
+            Slice array = ValueSyntax.trim(text);
+            List<Slice> elements = ValueSyntax.elements(array);
+            if (FieldParser.holdsText(type.getElementType())) {
+                elements.forEach(element -> checkIsOneText(element, array));
+            }
+            ((ArrayBlockBuilder) out)
+                    .buildEntry(entry -> elements.forEach(element -> parser.parse(element, JSON_VALUE, entry)));
         };
     }
 
-    static FieldParser mapOf(MapType type, DateOrder order) {
-        FieldParser keys = FieldParser.of(type.getKeyType(), order);
-        FieldParser values = inside(type.getValueType(), order);
-        return (text, out) -> {
+    /** Bare words are texts, as PostgreSQL writes them between braces. Other programs' quotes and NULLs would become text too. */
+    private static void checkIsOneText(Slice element, Slice array) {
+        if (element.getByte(0) == '"') {
+            return;
+        }
+        String bare = element.toStringUtf8();
+        if (IN_SINGLE_QUOTES.matcher(bare).matches()
+                || (array.getByte(0) == '[' && PYTHONS_NULL.matcher(bare).matches())) {
+            throw new Misreading(
+                    Sighting.shortened(array)
+                            + " is a list as Python or DuckDB prints it; write it as JSON, with json.dumps or to_json, or use Parquet");
+        }
+    }
+
+    static FieldParser mapOf(MapType type, Conventions conventions) {
+        FieldParser keys = FieldParser.of(type.getKeyType(), conventions);
+        FieldParser values = inside(type.getValueType(), conventions);
+        return (text, _, out) -> {
             // Keys that are spelled differently may still be the same value. Only building a map finds that out.
             MapBlockBuilder map = type.createBlockBuilder(null, 1).strictNotDistinctFrom();
             map.buildEntry((keysOut, valuesOut) -> ValueSyntax.forEachMember(text, (key, value) -> {
-                keys.parse(key, keysOut);
-                values.parse(value, valuesOut);
+                keys.parse(key, JSON_STRING, keysOut);
+                values.parse(value, JSON_VALUE, valuesOut);
             }));
             out.append(map.buildValueBlock(), 0);
         };
     }
 
     /** Fields are matched by name as columns are, and those that an object lacks are NULL. */
-    static FieldParser rowOf(RowType type, DateOrder order) {
+    static FieldParser rowOf(RowType type, Conventions conventions) {
         List<String> names = FieldParser.fieldNames(type);
         List<FieldParser> parsers = type.getFields().stream()
-                .map(field -> inside(field.getType(), order))
+                .map(field -> inside(field.getType(), conventions))
                 .toList();
         int[] widths =
                 type.getFieldTypes().stream().mapToInt(NestedParsers::fieldsIn).toArray();
-        return (text, out) -> {
+        return (text, _, out) -> {
             var fields = new Slice[names.size()];
             ValueSyntax.forEachMember(text, (key, value) -> {
                 int field = names.indexOf(key.toStringUtf8().toLowerCase(Locale.ROOT));
@@ -78,7 +94,7 @@ final class NestedParsers {
                         countOmitted(1 + widths[field]);
                         entry.get(field).appendNull();
                     } else {
-                        parsers.get(field).parse(fields[field], entry.get(field));
+                        parsers.get(field).parse(fields[field], JSON_VALUE, entry.get(field));
                     }
                 }
             });
@@ -86,16 +102,18 @@ final class NestedParsers {
     }
 
     /** Reads a value as it stands inside JSON. A string loses its quotes, unless it is wanted as JSON. */
-    private static FieldParser inside(Type type, DateOrder order) {
-        FieldParser parser = FieldParser.of(type, order);
+    private static FieldParser inside(Type type, Conventions conventions) {
+        FieldParser parser = FieldParser.of(type, conventions);
         boolean verbatim = FieldParser.isJson(type);
         int width = fieldsIn(type);
-        return (text, out) -> {
+        return (text, _, out) -> {
             if (ValueSyntax.isNullElement(text)) {
                 countOmitted(width);
                 out.appendNull();
+            } else if (text.getByte(0) == '"' && !verbatim) {
+                parser.parse(ValueSyntax.quotedElement(text), JSON_STRING, out);
             } else {
-                parser.parse(text.getByte(0) == '"' && !verbatim ? ValueSyntax.quotedElement(text) : text, out);
+                parser.parse(text, JSON_VALUE, out);
             }
         };
     }
@@ -109,9 +127,10 @@ final class NestedParsers {
                 : 0;
     }
 
+    /** A record's text does not bound the memory of the fields that it leaves out, so those are counted. */
     private static void countOmitted(int fields) {
         if (fields > 0 && OMITTED_FIELDS.isBound() && (OMITTED_FIELDS.get()[0] += fields) > ValueSyntax.ELEMENTS_MAX) {
-            throw new TooManyOmissions();
+            throw new Misreading("the rows inside this record leave out more than a million fields");
         }
     }
 }

@@ -1,16 +1,12 @@
 package dev.weft.sql.io.load.text;
 
 import io.airlift.slice.Slice;
-import io.trino.spi.type.DoubleType;
-import io.trino.spi.type.RealType;
-import io.trino.spi.type.Type;
 import java.util.regex.Pattern;
 
 /** Tells numbers from the codes that look like them. The tests on slices run for every field, so they read its bytes once. */
 public final class NumberForms {
     private static final int PHONE_DIGITS_MIN = 8;
-    private static final int REAL_DIGITS = 7;
-    private static final int DOUBLE_DIGITS = 15;
+    private static final Pattern NUMERAL = Pattern.compile("[-+]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?");
     private static final int DRESSED_BYTES_MAX = 40;
     private static final Pattern PADDING = Pattern.compile("^(?:\\+|(-))?0*(?=\\d)");
     private static final Pattern DRESSED = Pattern.compile(
@@ -45,18 +41,8 @@ public final class NumberForms {
                 && afterDigits(text, end + 1) == text.length();
     }
 
-    /** Whether the text is a whole number of which a floating type would change the last digits. */
-    static boolean isTooLongFor(Type type, Slice text) {
-        boolean isLong = (type instanceof RealType && text.length() > REAL_DIGITS)
-                || (type instanceof DoubleType && text.length() > DOUBLE_DIGITS);
-        if (!isLong || afterDigits(text, text.getByte(0) == '-' ? 1 : 0) < text.length()) {
-            return false;
-        }
-        String digits = text.toStringAscii();
-        return type instanceof RealType
-                ? !ValueSyntax.keepsDigits(digits, Float.parseFloat(digits), Float.toString(Float.parseFloat(digits)))
-                : !ValueSyntax.keepsDigits(
-                        digits, Double.parseDouble(digits), Double.toString(Double.parseDouble(digits)));
+    static boolean isNumeral(String text) {
+        return NUMERAL.matcher(text).matches();
     }
 
     /** Whether the text is an optional minus, digits, and perhaps a point and more digits. */

@@ -20,8 +20,12 @@ public record Sighting(String file, long line, String value) {
         if (a.isEmpty() || b.isEmpty()) {
             return a.or(() -> b);
         }
-        int files = a.get().file.compareTo(b.get().file);
-        return files < 0 || (files == 0 && a.get().line <= b.get().line) ? a : b;
+        return Optional.of(a.get().orEarlier(b.get()));
+    }
+
+    Sighting orEarlier(Sighting other) {
+        int files = file.compareTo(other.file);
+        return files < 0 || (files == 0 && line <= other.line) ? this : other;
     }
 
     public String place() {

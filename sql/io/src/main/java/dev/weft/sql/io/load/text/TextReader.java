@@ -4,44 +4,41 @@ import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.BlockBuilder;
-import io.trino.spi.type.BigintType;
-import io.trino.spi.type.CharType;
-import io.trino.spi.type.DecimalType;
-import io.trino.spi.type.DoubleType;
-import io.trino.spi.type.IntegerType;
-import io.trino.spi.type.NumberType;
-import io.trino.spi.type.RealType;
-import io.trino.spi.type.SmallintType;
-import io.trino.spi.type.TinyintType;
 import io.trino.spi.type.Type;
-import io.trino.spi.type.VarbinaryType;
-import io.trino.spi.type.VarcharType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /** Turns the rows of one piece into values. Every fault is a {@link TextException}. */
 public final class TextReader {
     static final String NOT_TEXT = "the text is not valid UTF-8; name the file's encoding with --encoding";
 
-    static final String MAY_BE_CODE =
-            "may be a code, which a number would change; load it into a varchar, or add --codes-as-numbers";
-
     /** A record that cannot be loaded. The problem names its file and line. */
     public record BadRow(long line, String problem, Slice record) {}
 
-    private record Column(Type type, FieldParser parser, boolean isNumber, boolean holdsText) {}
+    private record Column(Type type, FieldParser parser, boolean holdsText) {}
 
-    private record Columns(List<Column> all, boolean areNested) {}
+    private record Columns(List<Type> types, List<Column> all, boolean areNested) {}
 
     private final TextRows rows;
     private final Conventions conventions;
     private final boolean skipsBadRows;
+    private final Set<String> required;
+    private Columns prepared = new Columns(List.of(), List.of(), false);
+    private long checkedLine = -1;
+    private boolean checkedRowIsGood;
 
     public TextReader(TextRows rows, Conventions conventions, boolean skipsBadRows) {
+        this(rows, conventions, skipsBadRows, Set.of());
+    }
+
+    /** @param required the columns that cannot be NULL */
+    public TextReader(TextRows rows, Conventions conventions, boolean skipsBadRows, Set<String> required) {
+        this.required = required;
         this.rows = rows;
         this.conventions = conventions;
         this.skipsBadRows = skipsBadRows;
@@ -83,10 +80,7 @@ public final class TextReader {
                 if (column == guesses.size()) {
                     guesses.add(new ColumnGuess.Builder(rows.file(), conventions));
                 }
-                Slice text = rows.field(column);
-                if (text != null) {
-                    guesses.get(column).add(text, rows.form(column), rows.line());
-                }
+                guesses.get(column).add(rows, column);
             }
         }
         SequencedMap<String, ColumnGuess> byName = new LinkedHashMap<>();
@@ -96,13 +90,34 @@ public final class TextReader {
         return byName;
     }
 
+    /** Reads all rows, and returns how they spell the values that are to get these types. */
+    public List<Spellings> spellings(List<Type> types) {
+        var survey = new SpellingSurvey(rows, types, conventions, () -> !skipsBadRows || isGoodRow(types));
+        while (nextRow()) {
+            survey.addCurrentRow();
+        }
+        return survey.found();
+    }
+
+    private boolean isGoodRow(List<Type> types) {
+        if (checkedLine != rows.line()) {
+            checkedLine = rows.line();
+            checkedRowIsGood = problem(columns(types)).isEmpty();
+        }
+        return checkedRowIsGood;
+    }
+
     private Columns columns(List<Type> types) {
-        return new Columns(
-                types.stream()
-                        .map(type -> new Column(
-                                type, FieldParser.of(type, conventions.order()), isNumber(type), holdsText(type)))
-                        .toList(),
-                types.stream().anyMatch(FieldParser::isNested));
+        if (!prepared.types().equals(types)) {
+            prepared = new Columns(
+                    types,
+                    types.stream()
+                            .map(type ->
+                                    new Column(type, FieldParser.of(type, conventions), FieldParser.holdsText(type)))
+                            .toList(),
+                    types.stream().anyMatch(FieldParser::isNested));
+        }
+        return prepared;
     }
 
     private boolean nextRow() {
@@ -140,20 +155,18 @@ public final class TextReader {
             Column target = columns.get(column);
             Type type = target.type();
             if (text == null || meansNull(text, target.holdsText(), rows.form(column))) {
+                if (!required.isEmpty() && required.contains(rows.names().get(column))) {
+                    throw rows.fault(column, "there is no value, but the table's column is NOT NULL");
+                }
                 output.apply(column).appendNull();
                 continue;
             }
-            boolean isNumber = target.isNumber();
-            Slice value = isNumber ? conventions.numeral(ValueSyntax.trim(text), rows.form(column)) : text;
             try {
-                target.parser().parse(value, output.apply(column));
-            } catch (NestedParsers.TooManyOmissions e) {
+                target.parser().parse(text, rows.form(column), output.apply(column));
+            } catch (Misreading e) {
                 throw rows.fault(column, e.getMessage());
             } catch (RuntimeException _) {
                 throw rows.fault(column, describe(text, type, conventions.order()) + advice(text, type));
-            }
-            if (isNumber && changesCode(value, type, rows.form(column))) {
-                throw rows.fault(column, "'" + Sighting.shortened(text) + "' " + MAY_BE_CODE);
             }
         }
     }
@@ -171,32 +184,11 @@ public final class TextReader {
                                         && ValueSyntax.trim(text).length() == 0);
     }
 
-    /** Folders pad their numbers, as in month=01, so that they sort. */
-    private boolean changesCode(Slice numeral, Type type, TextRows.Form form) {
-        return !conventions.codesAreNumbers()
-                && form != TextRows.Form.FOLDER
-                && (NumberForms.isCode(numeral)
-                        || NumberForms.isTooLongFor(type, numeral)
-                        || form == TextRows.Form.JSON_STRING && NumberForms.mayBeCode(numeral));
-    }
-
-    private static boolean holdsText(Type type) {
-        return type instanceof VarcharType || type instanceof CharType || type instanceof VarbinaryType;
-    }
-
-    private static boolean isNumber(Type type) {
-        return switch (type) {
-            case TinyintType _, SmallintType _, IntegerType _, BigintType _ -> true;
-            case RealType _, DoubleType _, DecimalType _, NumberType _ -> true;
-            default -> false;
-        };
-    }
-
     private String advice(Slice text, Type type) {
         return Conventions.mayMeanNull(text)
                 ? "; if it means NULL, add "
                         + Sighting.of(rows.file(), rows.line(), text).asNull()
-                : isNumber(type) ? adviceOnMark(text.toStringUtf8()).orElse("") : "";
+                : FieldParser.isNumber(type) ? adviceOnMark(text.toStringUtf8()).orElse("") : "";
     }
 
     /** Names the option that reads a number with a comma or with groups, if the text is one. */

@@ -2,11 +2,14 @@ package dev.weft.sql.io.load.text;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
+import io.airlift.slice.Slice;
 import java.time.LocalDate;
 import java.time.Month;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -14,6 +17,8 @@ import java.util.stream.Stream;
 /** Rewrites the common ways of spelling a date, with or without a time and a zone, as ISO 8601. */
 final class TimeSpellings {
     private static final int LENGTH_MAX = 100;
+    private static final Pattern YEAR = Pattern.compile("\\d{4}");
+    private static final Pattern HOURS = Pattern.compile(".* (?<from>\\d\\d?:\\d\\d)-(?<to>\\d\\d:\\d\\d)");
     private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
     private static final Pattern YEAR_FIRST =
             spelling("(?<year>\\d{4})(?<mark>[-/])(?<month>\\d\\d?)\\k<mark>(?<day>\\d\\d?)");
@@ -36,7 +41,7 @@ final class TimeSpellings {
 
     /** Throws an unchecked exception if the text is none of the spellings. */
     static String iso(String text, DateOrder order) {
-        checkArgument(text.length() <= LENGTH_MAX);
+        checkArgument(text.length() <= LENGTH_MAX && !mayBeSpan(text));
         if (isPlain(text)) {
             return text;
         }
@@ -61,6 +66,32 @@ final class TimeSpellings {
         return text.length() <= LENGTH_MAX && (DAY_FIRST.matcher(text).matches() || isMonthFirst(DOTTED, text));
     }
 
+    /** What a date says about the order of day and month, if it is one that would be read with the day first, or shows that to be wrong. */
+    static Optional<Spellings.Sign> signOfOrder(Slice date) {
+        if (date.length() > LENGTH_MAX || NumberForms.afterDigits(date, 0) > 2) {
+            return Optional.empty();
+        }
+        for (Pattern spelling : List.of(DOTTED, DAY_FIRST)) {
+            Matcher parts = spelling.matcher(date.toStringAscii());
+            if (parts.matches() && number(parts, "day") <= 12 && number(parts, "day") != number(parts, "month")) {
+                return number(parts, "month") > 12
+                        ? Optional.of(Spellings.Sign.MONTH_FIRST).filter(_ -> number(parts, "month") <= 31)
+                        : Optional.of(Spellings.Sign.EITHER_ORDER).filter(_ -> spelling == DOTTED);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Whether the text has the shape of a date, with or without a time. */
+    static boolean mayBeTime(String text) {
+        return text.length() <= LENGTH_MAX
+                && (isPlain(text)
+                        || (YEAR.matcher(text).find()
+                                && SPELLINGS.get(DateOrder.DMY).stream()
+                                        .anyMatch(spelling ->
+                                                spelling.matcher(text).matches())));
+    }
+
     /** Whether the text is in ISO 8601 already, as in nearly all files. This check needs no regular expression. */
     private static boolean isPlain(String text) {
         boolean date = text.length() >= 10
@@ -75,6 +106,16 @@ final class TimeSpellings {
                                 && text.indexOf('M') < 0
                                 && text.indexOf('m') < 0
                                 && text.indexOf(',') < 0);
+    }
+
+    /** Whether the text ends as 09:00-10:00 does, which is as likely an hour's meeting as a time in Hawaii. */
+    private static boolean mayBeSpan(String text) {
+        if (!text.startsWith("-", text.length() - "-10:00".length())) {
+            return false;
+        }
+        Matcher hours = HOURS.matcher(text);
+        return hours.matches()
+                && Strings.padStart(hours.group("from"), "09:00".length(), '0').compareTo(hours.group("to")) < 0;
     }
 
     private static boolean isMonthFirst(Pattern dayFirst, String text) {

@@ -3,6 +3,8 @@ package dev.weft.sql.io.load.text;
 import com.google.common.primitives.Longs;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.RealType;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collection;
@@ -196,12 +198,16 @@ public enum TypeGuess {
     private static boolean isDouble(String text) {
         double value = ValueSyntax.doubleValue(text);
         boolean fewDigits = text.length() <= DOUBLE_DIGITS && Math.abs(value) >= Double.MIN_NORMAL;
-        return !isCode(text) && (fewDigits || ValueSyntax.keepsDigits(text, value, Double.toString(value)));
+        return !isCode(text)
+                && (fewDigits || ValueSyntax.keepsDigits(text, value, Double.toString(value)))
+                && !NumberMeaning.changesWhole(DoubleType.DOUBLE, Slices.utf8Slice(text));
     }
 
     private static boolean isReal(String text) {
         float value = ValueSyntax.floatValue(text);
-        return !isCode(text) && ValueSyntax.keepsDigits(text, value, Float.toString(value));
+        return !isCode(text)
+                && ValueSyntax.keepsDigits(text, value, Float.toString(value))
+                && !NumberMeaning.changesWhole(RealType.REAL, Slices.utf8Slice(text));
     }
 
     private static boolean isDecimal(String text, int scale) {

@@ -88,10 +88,15 @@ public final class ValueSyntax {
      * ever.
      */
     static BigDecimal decimal(String text) {
-        checkArgument(text.length() <= DIGITS_MAX);
-        BigDecimal exact = new BigDecimal(text);
+        BigDecimal exact = number(text);
         checkArgument(Math.abs((long) exact.scale()) <= DIGITS_MAX);
         return exact;
+    }
+
+    /** Parses a value of the type NUMBER, which bounds its exponent itself. */
+    static BigDecimal number(String text) {
+        checkArgument(text.length() <= DIGITS_MAX);
+        return new BigDecimal(text);
     }
 
     /**

@@ -12,8 +12,11 @@ import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.CharType;
 import io.trino.spi.type.MapType;
+import io.trino.spi.type.NumberType;
 import io.trino.spi.type.RowType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeOperators;
 import java.io.ByteArrayInputStream;
@@ -57,10 +60,72 @@ final class FieldParserTest {
         refused(map(VARCHAR, BOOLEAN), "{\"k\": 7}");
         refused(map(VARCHAR, new ArrayType(REAL)), "{\"k\": [1e300]}");
         refused(map(INTEGER, INTEGER), "{\"1\": 1, \"01\": 2}");
+        refused(map(INTEGER, INTEGER), "{\"1\": 1, \" 1\": 2}");
         refused(map(VARCHAR, VARCHAR), "{\"k\": \"\\ud800\"}");
         refused(map(VARCHAR, VARCHAR), "{\"k\": 1} and more");
         assertThat(parse(map(VARCHAR, VARCHAR), "{\"a\": 12345678901234567890.10, \"b\": \"null\", \"c\": {\"d\": 1}}"))
                 .isEqualTo(Map.of("a", "12345678901234567890.10", "b", "null", "c", "{\"d\": 1}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "['red', 'nuts, salted']",
+                "['red' 'blue']",
+                "[red, 'nuts, salted', NULL]",
+                "[\"it's\", None]",
+                "[nan]",
+                "{'red'}",
+                "[np.str_('red')]"
+            })
+    void aListAsPythonOrDuckDbPrintsItIsRefused(String list) {
+        assertThatRuntimeException()
+                .isThrownBy(() -> parse(new ArrayType(VARCHAR), list))
+                .withMessageContaining("write it as JSON");
+        refused(new ArrayType(new ArrayType(CharType.createCharType(20))), "[" + list + "]");
+    }
+
+    @Test
+    void bareWordsAreTexts() {
+        assertThat(parse(new ArrayType(VARCHAR), "[red, it's, NULL]")).isEqualTo(Arrays.asList("red", "it's", null));
+        assertThat(parse(new ArrayType(VARCHAR), "{None,Some}")).isEqualTo(List.of("None", "Some"));
+    }
+
+    @Test
+    void aCodeIsRefusedAtAnyDepth() {
+        refused(new ArrayType(INTEGER), "[\"01234\"]");
+        refused(new ArrayType(INTEGER), "[01234]");
+        refused(new ArrayType(REAL), "[20000001]");
+        refused(map(INTEGER, INTEGER), "{\"007\": 1}");
+        refused(RowType.rowType(RowType.field("dial", INTEGER)), "{\"dial\": \"+47\"}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20000001.0", "123456790", "-16777217.00", "2.0000001E7", "1.23456789e+09"})
+    void aWholeNumberIsNotRoundedHoweverItIsSpelled(String whole) {
+        refused(REAL, whole);
+        assertThat(TypeGuess.bestType(
+                        TypeGuess.narrow(TypeGuess.ALL, utf8Slice("[0.5, " + whole + "]")), DateOrder.UNKNOWN))
+                .isEqualTo("array(double)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20000002.0", "20000001.5", "1.2345679E8", "6.02214076e23", "1.2345678901e-5", "-Infinity"})
+    void fractionsAndMeasurementsAreRounded(String number) {
+        assertThat(parse(REAL, number)).isEqualTo(Float.parseFloat(number));
+    }
+
+    @Test
+    void aNumberHasItsWholeRange() {
+        assertThat(parse(NumberType.NUMBER, "1E+2000")).hasToString("1E+2000");
+        refused(NumberType.NUMBER, "1E+999999999");
+    }
+
+    @Test
+    void aSpanOfHoursIsNoTimeWithAnOffset() {
+        refused(TimestampWithTimeZoneType.TIMESTAMP_TZ_SECONDS, "01.03.2026 09:00-10:00");
+        assertThat(parse(TimestampWithTimeZoneType.TIMESTAMP_TZ_SECONDS, "2026-03-01 09:00:00-10:00"))
+                .hasToString("2026-03-01 09:00:00 -10:00");
     }
 
     @Test
@@ -140,10 +205,10 @@ final class FieldParserTest {
     }
 
     private static void refused(Type type, String text) {
-        FieldParser parser = FieldParser.of(type, DateOrder.UNKNOWN);
+        FieldParser parser = FieldParser.of(type, Conventions.PLAIN);
         assertThatRuntimeException()
                 .as(text)
-                .isThrownBy(() -> parser.parse(utf8Slice(text), type.createBlockBuilder(null, 1)));
+                .isThrownBy(() -> parser.parse(utf8Slice(text), TextRows.Form.BARE, type.createBlockBuilder(null, 1)));
     }
 
     private static Object parse(Type type, String text) {
@@ -152,7 +217,7 @@ final class FieldParserTest {
 
     private static Object parse(Type type, String text, DateOrder order) {
         BlockBuilder out = type.createBlockBuilder(null, 1);
-        FieldParser.of(type, order).parse(utf8Slice(text), out);
+        FieldParser.of(type, Conventions.PLAIN.in(order)).parse(utf8Slice(text), TextRows.Form.BARE, out);
         return type.getObjectValue(out.build(), 0);
     }
 }

@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.sql.io.load.text.CsvDialect.Quotes;
 import io.trino.spi.Page;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.DateType;
+import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,7 +109,7 @@ final class SavedFilesTest {
             a,b~1e+05,x                  @ none
             """)
     void doubtsNumbersByTheirNeighbours(String text, String advice) throws IOException {
-        assertThat(read(text).survey().doubt(0, false).map(CsvSurvey.Doubt::why).orElse("none"))
+        assertThat(doubt(read(text).reader(), text.charAt(1), false, DOUBLE, VARCHAR))
                 .contains(advice);
     }
 
@@ -129,6 +133,55 @@ final class SavedFilesTest {
                 .hasMessageContainingAll("f, line 2, column 1 (a): '" + code + "'", "--codes-as-numbers");
         assertThat(read("a~" + code, Quotes.UNKNOWN, CODES_AS_NUMBERS).as(DOUBLE))
                 .isEqualTo(number);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+        1;1.250~2;980~3;3,50      @ --decimal-mark
+        1;1.250~2;980~3;unknown   @ --decimal-mark
+        1;1.250~2;980~Mean;0.5    @ --decimal-mark
+        1;1.250~2;0.5~3;3,50      @ none
+        1;+47~2;unknown           @ --codes-as-numbers
+        1;+47~Change;-3           @ --codes-as-numbers
+        1;+47~2;-3~3;unknown      @ none
+        """)
+    void aRowThatIsSetAsideEndsNoDoubt(String rows, String advice) {
+        assertThat(doubt(lenient(rows), ';', true, BIGINT, DOUBLE)).contains(advice);
+    }
+
+    @Test
+    void aDateThatIsSetAsideStillShowsTheOrder() {
+        assertThat(doubt(lenient("1;03.04.2026~2;12.25.2026"), ';', true, BIGINT, DateType.DATE))
+                .contains("'12.25.2026' (f, line 2)", "--date-order");
+        assertThat(doubt(lenient("1;03.04.2026~2;31.13.2026~3;soon"), ';', true, BIGINT, DateType.DATE))
+                .isEqualTo("none");
+    }
+
+    @Test
+    void stringsOfJsonAreDoubtedAtAnyDepth() {
+        assertThat(doubt(json("\"1.250\"", "\"980\""), ',', true, DOUBLE)).contains("--decimal-mark");
+        assertThat(doubt(json("[0.5]", "[\"1.250\", 980]"), ',', true, new ArrayType(DOUBLE)))
+                .contains("--decimal-mark");
+        assertThat(doubt(
+                        json("{\"b\": \"1.250\"}", "{\"b\": \"980\"}"),
+                        ',',
+                        true,
+                        RowType.rowType(RowType.field("b", DOUBLE))))
+                .contains("--decimal-mark");
+        assertThat(doubt(json("1.250", "980", "1E5"), ',', true, DOUBLE)).isEqualTo("none");
+    }
+
+    @Test
+    void twoCarriageReturnsAddNoRowsToOneColumn() throws IOException {
+        assertThat(read("a\r\r\n1\r\r\n2\r\r\n").as(BIGINT)).isEqualTo("1 / 2");
+    }
+
+    @Test
+    void pointsOutLinesThatQuotesHaveJoined() throws IOException {
+        String text = "item~\"Big nail~screw~pipe 5\"~bolt";
+        assertThat(read(text).survey().notes()).singleElement().asString().contains("f, line 2", "--quotes none");
+        assertThat(read(text, Quotes.DOUBLED, Conventions.PLAIN).survey().notes())
+                .isEmpty();
     }
 
     @Test
@@ -159,6 +212,28 @@ final class SavedFilesTest {
                         "The row 'Total:' (f, line 4) was loaded as data. If it sums up other rows, delete it.");
     }
 
+    private static String doubt(TextReader reader, char delimiter, boolean isDeclared, Type... types) {
+        var doubts = new Doubts(delimiter, Conventions.PLAIN);
+        reader.spellings(List.of(types)).forEach(doubts::add);
+        return doubts.all(isDeclared).stream()
+                .map(Doubts.Doubt::why)
+                .findFirst()
+                .orElse("none");
+    }
+
+    private static TextReader lenient(String rows) {
+        byte[] text = rows.replace('~', '\n').getBytes(UTF_8);
+        var records = new CsvRecords("f", 1, text, text.length, true, new CsvDialect(';'));
+        return new TextReader(new CsvRows(records, List.of("id", "v")), Conventions.PLAIN, true);
+    }
+
+    private static TextReader json(String... values) {
+        String lines =
+                Stream.of(values).map(value -> "{\"a\": " + value + "}\n").collect(joining());
+        return new TextReader(
+                new JsonRows("f", 1, lines.getBytes(UTF_8), List.of("a"), Set.of()), Conventions.PLAIN, false);
+    }
+
     private static Read read(String text) throws IOException {
         return read(text, Quotes.UNKNOWN, Conventions.PLAIN);
     }
@@ -168,7 +243,7 @@ final class SavedFilesTest {
         var sniffer = new CsvSniffer("f", file, true, quotes);
         CsvDialect dialect = sniffer.dialect(sniffer.delimiter());
         var cutter = new CsvCutter("f", new ByteArrayInputStream(file), dialect, 1000);
-        var survey = new CsvSurvey(cutter.header().size(), dialect, conventions);
+        var survey = new CsvSurvey(cutter.header().size(), dialect);
         cutter.showTo(survey::add);
         RecordCutter.Cut cut = cutter.next().orElseThrow();
         var records = new CsvRecords("f", cut.firstLine(), cut.bytes(), cut.bytes().length, true, dialect);

@@ -1,4 +1,4 @@
-package dev.weft.sql.io.unload;
+package dev.weft.sql.io.load.text;
 
 /** The quotes of CSV. */
 public final class CsvFields {

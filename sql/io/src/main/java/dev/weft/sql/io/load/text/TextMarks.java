@@ -1,0 +1,71 @@
+package dev.weft.sql.io.load.text;
+
+import io.airlift.slice.Slice;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * How a column marks texts that look like other values. An unload gives them needless quotes in CSV, and a needless escape in JSON.
+ * Other programs have such quotes out of habit, which shows on plain words.
+ *
+ * @param marked the first text that has such a mark
+ * @param hasHabit whether a plain word has needless quotes
+ * @param hasBare whether some value has no quotes
+ */
+public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean hasBare) {
+    static final TextMarks NONE = new TextMarks(Optional.empty(), false, false);
+
+    private static final Pattern NAMED_VALUE = Pattern.compile("(?i)true|false|nan|[-+]?inf(?:inity)?");
+    private static final Pattern PLAIN_NAME = Pattern.compile("\\w+");
+
+    /** Whether a new table might take the text for a value of another type. It errs towards yes. */
+    public static boolean mayBeValue(String text) {
+        String word = text.strip();
+        return (word.startsWith("[") && word.endsWith("]"))
+                || NumberForms.isNumeral(word)
+                || NAMED_VALUE.matcher(word).matches()
+                || mayBeTime(word);
+    }
+
+    /** Times are all that a string of JSON can be taken for. */
+    public static boolean mayBeTime(String text) {
+        return TimeSpellings.mayBeTime(text.strip());
+    }
+
+    /** Whether a column's name needs no quotes, so that they can mark its column as one of text. */
+    public static boolean isPlainName(String name) {
+        return PLAIN_NAME.matcher(name).matches();
+    }
+
+    TextMarks and(TextMarks other) {
+        return new TextMarks(
+                Sighting.earlier(marked, other.marked), hasHabit || other.hasHabit, hasBare || other.hasBare);
+    }
+
+    /** These marks and that of a value in the current row. */
+    TextMarks with(TextRows rows, int column, Slice value) {
+        return switch (rows.form(column)) {
+            case BARE -> hasBare ? this : new TextMarks(marked, hasHabit, true);
+            case QUOTED -> hasHabit ? this : withQuoted(rows, value);
+            default -> rows instanceof JsonRows json && json.beginsWithEscape(column) ? withMarked(rows, value) : this;
+        };
+    }
+
+    private TextMarks withQuoted(TextRows rows, Slice value) {
+        String text = value.toStringUtf8();
+        if (CsvFields.needsQuotes(text) || Conventions.mayMeanNull(value)) {
+            return this;
+        }
+        if (mayBeValue(text)) {
+            return withMarked(rows, value);
+        }
+        // An unload may quote all fields of a row that has several lines.
+        return rows instanceof CsvRows csv && csv.records().spansLines() ? this : new TextMarks(marked, true, hasBare);
+    }
+
+    private TextMarks withMarked(TextRows rows, Slice value) {
+        return marked.isPresent()
+                ? this
+                : new TextMarks(Optional.of(Sighting.of(rows.file(), rows.line(), value)), hasHabit, hasBare);
+    }
+}
