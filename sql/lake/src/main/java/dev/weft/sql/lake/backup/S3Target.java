@@ -6,6 +6,7 @@ import dev.weft.store.backup.BackupTarget;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -16,7 +17,9 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * A backup's folder on S3. It uses the client directly. Trino's stream would hold each part in the heap, and closing it after a failed read
@@ -54,7 +57,9 @@ record S3Target(S3Client client, String bucket, String prefix) implements Backup
     public void put(String name, long size, BackupTarget.Content content) throws IOException {
         String key = prefix + name;
         ask(() -> size <= PART_BYTES_MIN
-                ? client.putObject(request -> request.bucket(bucket).key(key), bodyOf(content, 0, size))
+                ? client.putObject(
+                        request -> request.bucket(bucket).key(key).contentMD5(checksumOf(content, 0, size)),
+                        bodyOf(content, 0, size))
                 : putInParts(key, size, content));
     }
 
@@ -67,12 +72,15 @@ record S3Target(S3Client client, String bucket, String prefix) implements Backup
             List<CompletedPart> parts = new ArrayList<>();
             for (long start = 0; start < size; start += partBytes) {
                 int number = parts.size() + 1;
+                long end = Math.min(size, start + partBytes);
+                String checksum = checksumOf(content, start, end);
                 String tag = client.uploadPart(
                                 request -> request.bucket(bucket)
                                         .key(key)
                                         .uploadId(upload)
-                                        .partNumber(number),
-                                bodyOf(content, start, Math.min(size, start + partBytes)))
+                                        .partNumber(number)
+                                        .contentMD5(checksum),
+                                bodyOf(content, start, end))
                         .eTag();
                 parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
             }
@@ -89,6 +97,15 @@ record S3Target(S3Client client, String bucket, String prefix) implements Backup
         }
     }
 
+    /** Every server knows this checksum, and refuses an upload that does not match it. A bucket with Object Lock demands one. */
+    private static String checksumOf(BackupTarget.Content content, long start, long end) {
+        try {
+            return Md5Utils.md5AsBase64(new Stretch(content, start, end));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static RequestBody bodyOf(BackupTarget.Content content, long start, long end) {
         return RequestBody.fromContentProvider(
                 () -> new Stretch(content, start, end), end - start, "application/octet-stream");
@@ -96,7 +113,9 @@ record S3Target(S3Client client, String bucket, String prefix) implements Backup
 
     @Override
     public InputStream open(String name) throws IOException {
-        return ask(() -> client.getObject(request -> request.bucket(bucket).key(prefix + name)));
+        return new ResumingDownload(
+                GetObjectRequest.builder().bucket(bucket).key(prefix + name).build(),
+                request -> ask(() -> client.getObject(request)));
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class S3Targets implements Movers.Targets {
             throw new IOException("it is not of the form s3://bucket/folder");
         }
         try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
-            // Many other servers refuse Amazon's newer checksums, and each file's reference has one of its own.
+            // Many other servers refuse Amazon's newer checksums, so each upload gets the old one.
             var client = S3Client.builder()
                     .httpClientBuilder(ApacheHttpClient.builder().connectionTimeout(Duration.ofSeconds(5)))
                     .region(Region.of(address.region()))
