@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -49,10 +50,11 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
             for (Path path : expand(argument)) {
                 List<Path> folders = foldersAbove(path);
                 for (Path folder : folders) {
-                    if (checked.add(folder) && TableFormats.isTable(folder)) {
+                    Optional<String> format = checked.add(folder) ? TableFormats.ofFolder(folder) : Optional.empty();
+                    if (format.isPresent()) {
                         throw new CommandException(
-                                path + " belongs to the Iceberg, Delta or Hudi table " + folder
-                                        + ", whose files may hold deleted rows; attach an Iceberg table with CREATE CATALOG, or export the table first");
+                                path + " belongs to " + format.get() + " in " + folder
+                                        + ", whose files may hold deleted or uncommitted rows; attach an Iceberg table with CREATE CATALOG, or export the table first");
                     }
                 }
                 files.add(new InputFile(path.toString(), path, partition(withPartitions ? folders : List.of())));

@@ -72,8 +72,11 @@ record UnansweredCommits(ConnectorFactory factory) implements ConnectorFactory {
                     requests.any() || Throwables.getCausalChain(e).stream().anyMatch(UnansweredCommits::leavesDoubt);
             boolean saysSo = e instanceof TrinoException known
                     && known.getErrorCode().equals(WeftError.OUTCOME_UNKNOWN.toErrorCode());
-            if (saysSo || !isInDoubt) {
+            if (saysSo) {
                 throw e;
+            }
+            if (!isInDoubt) {
+                throw LostRaces.explained(e);
             }
             throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
                     "The commit could not be confirmed (%s). The change may or may not have been made, so send SETTLE WRITES and look before repeating it"

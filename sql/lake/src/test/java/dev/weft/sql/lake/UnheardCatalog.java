@@ -22,6 +22,7 @@ public record UnheardCatalog(TablePointers heard, TablePointers unheard) {
             }
             return answer;
         });
-        return new UnheardCatalog(new TablePointers(catalog, "cluster"), new TablePointers(silent, "cluster"));
+        return new UnheardCatalog(
+                new TablePointers(catalog, "cluster", _ -> {}), new TablePointers(silent, "cluster", _ -> {}));
     }
 }

@@ -16,6 +16,7 @@ import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.attached.SharedMounts;
 import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.AttachedCommits;
@@ -110,7 +111,7 @@ public final class SqlEngine implements AutoCloseable {
         var attachedCommits = new AttachedCommits(node.catalog(), node.self().id(), Clock.SYSTEM);
         OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), attachedCommits, System::nanoTime));
         var credentials = new Credentials(node.secret());
-        var pointers = new TablePointers(node.catalog(), node.clusterId());
+        var pointers = new TablePointers(node.catalog(), node.clusterId(), new SharedMounts(node)::require);
         var lake = new LakeConnectors(access, credentials, scopes, pointers, settings.directory());
         var catalogStatements = new CatalogStatements(node.catalog(), access, credentials, lake);
         Commands commands = new Commands(

@@ -498,24 +498,39 @@ final class IcebergFiltersTest {
     void orcKeepsATimeBefore1970OrRefusesIt(String type) {
         String table = "t" + tables++;
         String time = "CAST(TIMESTAMP '%s UTC' AS " + type + ")";
+        String disputed = "1965-05-05 12:00:00.000500";
         String times = Stream.of(
                         "1965-05-05 12:00:00",
-                        "1965-05-05 12:00:00.000500",
+                        disputed,
                         "1965-05-05 12:00:00.001500",
                         "1969-12-31 23:59:58.999999",
                         "1969-12-31 23:59:59",
                         "1970-01-01 00:00:00.000500")
+                .filter(text -> type.contains("zone") || !text.equals(disputed))
                 .map(time::formatted)
                 .collect(Collectors.joining(", ", "(VALUES ", ") t(c)"));
         sql.execute("CREATE TABLE %s WITH (format = 'ORC', format_version = 3) AS SELECT c FROM %s"
                 .formatted(table, times));
 
-        assertThatThrownBy(() -> sql.execute(
-                        "INSERT INTO %s VALUES %s".formatted(table, time.formatted("1969-12-31 23:59:59.5"))))
-                .hasMessageContaining("ORC cannot hold");
+        String last = "1969-12-31 23:59:59.5";
+        for (String refused : type.contains("zone") ? List.of(last) : List.of(last, disputed)) {
+            assertThatThrownBy(() -> sql.execute("INSERT INTO %s VALUES %s".formatted(table, time.formatted(refused))))
+                    .hasMessageContaining("ORC cannot hold");
+        }
 
         String texts = "SELECT CAST(c AS varchar) FROM %s ORDER BY c";
         assertThat(sql.column(texts.formatted(table))).isEqualTo(sql.column(texts.formatted(times)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, -99.5", "20, -999999999999999999.5"})
+    void aDecimalWhoseTruncationHasADigitTooManyIsRefused(int digits, String value) {
+        String table =
+                create("PARQUET", "truncate(c, 1000)", "decimal(%d, 2)".formatted(digits), List.of("-90", "5", "NULL"));
+
+        assertThatThrownBy(() -> sql.execute("INSERT INTO %s (c) VALUES %s".formatted(table, value)))
+                .hasMessageContaining("which is too low for");
+        checkReads(table, "c >= " + value, "c IN (5, %s)".formatted(value), "c <> " + value);
     }
 
     @Test

@@ -887,8 +887,15 @@ final class OtherPeoplesFilesTest {
                     .formatted(kind, lake.location(), keys(network.endpoint())));
             network.refuse(Pattern.compile("DELETE \\S*\\.json"));
             lake.refuses("DROP TABLE lingering_%s.main.t".formatted(kind), "may still see it");
+            Map<String, Integer> left = lake.files();
 
             assertThat(lake.session().column("SHOW TABLES")).isEmpty();
+            lake.refuses("TABLE t", "does not exist");
+            assertThat(lake.files()).as("the files after two reads").isEqualTo(left);
+
+            lake.execute("CREATE TABLE t AS SELECT 42 x");
+            assertThat(lake.session().column("TABLE t")).containsExactly(42);
+            lake.execute("DROP TABLE t");
             assertThat(lake.folder().resolve("t")).doesNotExist();
         }
     }

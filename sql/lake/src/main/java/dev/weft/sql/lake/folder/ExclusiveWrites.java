@@ -6,9 +6,7 @@ import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
@@ -39,7 +37,7 @@ final class ExclusiveWrites {
                 return true;
             } catch (FileAlreadyExistsException | FileMayHaveAlreadyExistedException e) {
                 // The file may be that of a request whose answer was lost, or of a gateway that finished this commit.
-                Optional<byte[]> found = readIfPresent(files, file);
+                Optional<byte[]> found = StoreReads.readIfPresent(files, file);
                 if (found.isPresent()) {
                     return Arrays.equals(found.get(), contents);
                 }
@@ -75,14 +73,6 @@ final class ExclusiveWrites {
             files.deleteFile(probe);
         }
         areHonoured = true;
-    }
-
-    static Optional<byte[]> readIfPresent(TrinoFileSystem files, Location file) throws IOException {
-        try (InputStream input = files.newInputFile(file).newStream()) {
-            return Optional.of(input.readAllBytes());
-        } catch (FileNotFoundException _) {
-            return Optional.empty();
-        }
     }
 
     /** S3 answers 409 while another conditional write of the same name is under way. */

@@ -24,7 +24,7 @@ public final class Footers {
     }
 
     public static <T> T with(TrinoFileSystem files, Location file, long length, ForeignParquet.Work<T> work) {
-        return LakeFolder.reach(file, () -> {
+        return StoreReads.reach(file, () -> {
             try (TrinoInput input = files.newInputFile(file, length).newInput()) {
                 ForeignParquet.Bytes bytes =
                         (position, into) -> input.readFully(position, into.array(), into.position(), into.remaining());

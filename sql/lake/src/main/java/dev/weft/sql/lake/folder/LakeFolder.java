@@ -2,7 +2,6 @@ package dev.weft.sql.lake.folder;
 
 import static io.trino.spi.StandardErrorCode.PERMISSION_DENIED;
 
-import com.google.common.base.Throwables;
 import com.google.common.reflect.Reflection;
 import dev.weft.sql.io.load.TableFormats;
 import dev.weft.sql.spi.Overlay;
@@ -16,18 +15,14 @@ import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.s3.S3FileSystemConfig;
 import io.trino.filesystem.s3.S3FileSystemFactory;
 import io.trino.filesystem.s3.S3FileSystemStats;
-import io.trino.plugin.hive.HiveErrorCode;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.security.ConnectorIdentity;
-import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -40,8 +35,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The folder of an attached catalog. Its file system reaches nothing outside the folder, whatever a table's metadata or a link names. */
 public final class LakeFolder implements AutoCloseable {
@@ -52,8 +47,8 @@ public final class LakeFolder implements AutoCloseable {
 
     private static final ConnectorIdentity IDENTITY = ConnectorIdentity.ofUser("weft");
 
-    /** So many names in a folder called metadata are enough to tell whether Iceberg wrote it. */
-    private static final int METADATA_NAMES_MAX = 1000;
+    /** So many names in a folder are enough to tell whether it is a table's log. */
+    private static final int LOG_NAMES_MAX = 1000;
 
     /** Some work with files. */
     @FunctionalInterface
@@ -72,12 +67,14 @@ public final class LakeFolder implements AutoCloseable {
     private final TrinoFileSystem all;
     private final TrinoFileSystem files;
     private final boolean isReadOnly;
+    private final String server;
     private final ExclusiveWrites exclusive;
 
     public LakeFolder(Map<String, String> properties) {
         StorageSettings.checkOnly(properties, StorageSettings.LOCATION, StorageSettings.READ_ONLY, "s3.");
         isReadOnly = Boolean.parseBoolean(properties.get(StorageSettings.READ_ONLY));
         root = StorageSettings.location(properties);
+        server = StorageSettings.server(properties);
         s3 = isLocal() ? Optional.empty() : Optional.of(connect(StorageSettings.s3(properties)));
         all = s3.map(factory -> factory.create(IDENTITY))
                 .orElseGet(() -> reach(() -> new SharedFileSystem(path(root))));
@@ -96,6 +93,16 @@ public final class LakeFolder implements AutoCloseable {
 
     public Location root() {
         return root;
+    }
+
+    /** Tells apart the addresses of S3 servers. It is empty for Amazon's own, and for a file system. */
+    public String server() {
+        return server;
+    }
+
+    /** A file's path, if the folder is on a file system. */
+    public Optional<Path> mounted(Location file) {
+        return isLocal() ? Optional.of(path(file)) : Optional.empty();
     }
 
     /** Whether even a commit that another catalog has left unfinished must be left as it is. */
@@ -161,12 +168,10 @@ public final class LakeFolder implements AutoCloseable {
         return place.scheme().isPresent() ? place : Location.of("file:///" + place.path());
     }
 
-    /** The Iceberg, Delta or Hudi table in whose folder this one lies, or whose folder it is. It looks at names only. */
-    public Optional<Location> enclosingTable() {
-        return Stream.iterate(
-                        root, Objects::nonNull, folder -> folder.path().isEmpty() ? null : folder.parentDirectory())
-                .filter(this::holdsTableFormat)
-                .findFirst();
+    /** Visits each table of the {@link TableFormats} in whose folder this one lies, or whose folder it is, with its format. It looks at names only. */
+    public void forEachEnclosingTable(BiConsumer<Location, String> visitor) {
+        Stream.iterate(root, Objects::nonNull, folder -> folder.path().isEmpty() ? null : folder.parentDirectory())
+                .forEach(folder -> formatOf(folder).ifPresent(format -> visitor.accept(folder, format)));
     }
 
     /** Removes the folders at and below a location that hold no file. S3 has none. */
@@ -201,16 +206,7 @@ public final class LakeFolder implements AutoCloseable {
 
     /** Whether any file below a folder passes a test, which is given its path from there. The listing stops at the first. */
     public boolean anyFile(Location folder, BiPredicate<String, FileEntry> test) {
-        String prefix = folder.path().replaceFirst("/*$", "/");
-        return reach(() -> {
-            for (FileIterator found = files.listFiles(folder); found.hasNext(); ) {
-                FileEntry entry = found.next();
-                if (test.test(entry.location().path().substring(prefix.length()), entry)) {
-                    return true;
-                }
-            }
-            return false;
-        });
+        return reach(() -> StoreReads.anyFile(files, folder, test));
     }
 
     /**
@@ -233,61 +229,24 @@ public final class LakeFolder implements AutoCloseable {
     }
 
     public Optional<byte[]> readIfPresent(Location file) {
-        return reach(() -> ExclusiveWrites.readIfPresent(files, file));
+        return reach(() -> StoreReads.readIfPresent(files, file));
     }
 
     /** Reports a failure in one line, which names the folder and the storage's own reason. */
     public <T> T reach(Work<T> work) {
-        return reach(root, work);
+        return StoreReads.reach(root, work);
     }
 
     /** Deletes files below a folder that belong to no table. One that stays changes nothing in a statement's outcome, so a failure is only logged. */
     public void tidy(Location folder, Deletion deletion) {
         try {
-            reach(folder, () -> {
+            StoreReads.reach(folder, () -> {
                 deletion.run();
                 return null;
             });
         } catch (TrinoException e) {
             Logger.get(LakeFolder.class).warn("Files that no table needs stay in %s: %s", folder, e.getMessage());
         }
-    }
-
-    static <T> T reach(Location place, Work<T> work) {
-        try {
-            return work.run();
-        } catch (IOException | UncheckedIOException e) {
-            List<Throwable> chain = Throwables.getCausalChain(e);
-            String reason = chain.stream()
-                    .filter(S3Exception.class::isInstance)
-                    .map(cause -> ((S3Exception) cause).awsErrorDetails())
-                    .filter(details -> details != null && details.errorCode() != null)
-                    .map(details -> "the server answers " + details.errorCode())
-                    .findFirst()
-                    .orElse(String.valueOf(chain.getLast().getMessage())
-                            .lines()
-                            .findFirst()
-                            .orElse(""));
-            throw new TrinoException(
-                    HiveErrorCode.HIVE_FILESYSTEM_ERROR, "Cannot use " + place + ": " + reason, kindOf(chain, reason));
-        }
-    }
-
-    /** A cause whose type alone tells a missing file, a refusal, a file that ends early and an outage apart, also on another node. */
-    private static IOException kindOf(List<Throwable> chain, String reason) {
-        for (Throwable cause : chain) {
-            int status = cause instanceof S3Exception answer ? answer.statusCode() : 0;
-            if (cause instanceof FileNotFoundException || cause instanceof NoSuchFileException || status == 404) {
-                return new FileNotFoundException(reason);
-            }
-            if (cause instanceof AccessDeniedException || status == 401 || status == 403) {
-                return new AccessDeniedException(reason);
-            }
-            if (cause instanceof EOFException || status == 416) {
-                return new EOFException(reason);
-            }
-        }
-        return new IOException(reason);
     }
 
     public static boolean isHidden(String name) {
@@ -312,31 +271,30 @@ public final class LakeFolder implements AutoCloseable {
         };
     }
 
-    private boolean holdsTableFormat(Location folder) {
+    private Optional<String> formatOf(Location folder) {
+        return reach(() -> isLocal()
+                ? TableFormats.ofFolder(path(folder))
+                : TableFormats.ofFolder(
+                        String.valueOf(path(folder).getFileName()),
+                        (subfolder, test) -> hasEntry(folder.appendPath(subfolder), test)));
+    }
+
+    private boolean hasEntry(Location folder, Predicate<String> test) {
+        List<String> paths = new ArrayList<>();
         try {
-            if (isLocal()) {
-                return TableFormats.isTable(path(folder));
+            StoreReads.reach(
+                    folder,
+                    () -> StoreReads.anyFile(all, folder, (path, _) -> {
+                        paths.add(path);
+                        return paths.size() == LOG_NAMES_MAX;
+                    }));
+        } catch (TrinoException e) {
+            // A key may well be allowed nothing above the location.
+            if (!StoreReads.isRefusal(e)) {
+                throw e;
             }
-            for (String log : TableFormats.LOG_FOLDERS) {
-                if (all.listFiles(folder.appendPath(log)).hasNext()) {
-                    return true;
-                }
-            }
-            Location metadata = folder.appendPath("metadata");
-            FileIterator found = all.listFiles(metadata);
-            for (int seen = 0; seen < METADATA_NAMES_MAX && found.hasNext(); seen++) {
-                if (pathWithin(metadata, found.next().location())
-                        .filter(name ->
-                                name.matches("[^/]*\\.metadata\\.json[^/]*|snap-[^/]*\\.avro|[^/]*-m\\d+\\.avro"))
-                        .isPresent()) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (IOException | UncheckedIOException _) {
-            // A key or a user may well be allowed nothing above the location.
-            return false;
         }
+        return paths.stream().anyMatch(test);
     }
 
     private static TrinoException badName(String table) {

@@ -7,6 +7,7 @@ import io.trino.filesystem.Location;
 import io.trino.spi.TrinoException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,6 +43,13 @@ public final class StorageSettings {
         }
         settings.putAll(Maps.filterKeys(properties, name -> name.startsWith("s3.")));
         return settings;
+    }
+
+    static String server(Map<String, String> properties) {
+        return properties
+                .getOrDefault("s3.endpoint", "")
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("^.*(//|@)|/+$", "");
     }
 
     static Location location(Map<String, String> properties) {

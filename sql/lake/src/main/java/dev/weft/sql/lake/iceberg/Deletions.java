@@ -7,6 +7,8 @@ import io.airlift.log.Logger;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.plugin.iceberg.fileio.ForwardingFileIo;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +18,25 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 
 /** Comes between Iceberg and the files that it would delete. */
 final class Deletions {
     private Deletions() {}
+
+    /** The property {@code gc.enabled = false} says that others, such as a branch or another catalog, name the table's files too. */
+    static boolean areAllowedBy(TableMetadata table) {
+        return table.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT);
+    }
+
+    static void checkAreAllowedBy(TableMetadata table) {
+        if (!areAllowedBy(table)) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "The table has the property gc.enabled = false, so others may need its files, and Weft deletes none");
+        }
+    }
 
     /** Asks Iceberg which files it would delete with a table. Those that a damaged table cannot name are left out. */
     static Set<Location> filesNamedBy(TableMetadata table, TrinoFileSystem all) {

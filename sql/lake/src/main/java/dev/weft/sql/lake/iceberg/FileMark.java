@@ -7,28 +7,27 @@ import io.trino.filesystem.FileEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Matcher;
+import java.util.UUID;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
 /** What stands in the name of each file that Weft writes for one Iceberg table, and in that of no other file. */
 record FileMark(String text) {
-    /** The path of a version of another table, such as a copy, whose folder is the group. */
-    private static final Pattern NESTED_VERSION = Pattern.compile("(.+/)metadata/[^/]*\\.metadata\\.json(?:\\.gz)?");
-
     private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
     private static final String OF_STATEMENT = "\\d{8}_\\d{6}_\\d{5}_\\w{5}-" + UUID;
 
-    /** The whole paths that Weft writes, with # for the mark. A copy that someone has given another name still has the mark. */
-    private static final String WRITTEN = String.join(
-            "|",
-            "data/(.*/)?(dv-)?" + OF_STATEMENT + "#\\.(parquet|orc|avro|puffin)",
-            "data/(.*/)?trino-tmp-files#/sorting-file-writer-" + OF_STATEMENT + "\\.\\d+",
-            "metadata/(snap-\\d+-\\d+-" + UUID + "|" + UUID + "-m\\d+)#\\.avro",
-            "metadata/" + OF_STATEMENT + "#\\.stats",
-            "metadata/\\.draft-" + UUID + "#");
+    private static final String MARK = "(?<mark>-weft-\\p{XDigit}{16})";
+
+    /** The whole paths that Weft writes. A copy that someone has given another name still has the mark. */
+    private static final List<Pattern> WRITTEN = Stream.of(
+                    "(?<folder>data(/.*)?)/(dv-)?" + OF_STATEMENT + MARK + "\\.(parquet|orc|avro|puffin)",
+                    "(?<folder>data(/.*)?)/trino-tmp-files" + MARK + "/sorting-file-writer-" + OF_STATEMENT + "\\.\\d+",
+                    "(?<folder>metadata)/(snap-\\d+-\\d+-" + UUID + "|" + UUID + "-m\\d+)" + MARK + "\\.avro",
+                    "(?<folder>metadata)/" + OF_STATEMENT + MARK + "\\.stats",
+                    "(?<folder>metadata)/\\.(draft-" + UUID + "|dropping-\\d+)" + MARK)
+            .map(Pattern::compile)
+            .toList();
 
     static FileMark of(TableMetadata table) {
         return ofTable(identityOf(table));
@@ -51,21 +50,30 @@ record FileMark(String text) {
     }
 
     /**
-     * The files that bear the mark, apart from renamed copies, and from those in a copy of the table.
+     * The mark of the table's files in one folder. Each folder below {@code data} has its own, so a copy that someone keeps in one is not the table's.
+     *
+     * @param folder its path from the table's
+     */
+    FileMark in(String folder) {
+        return folder.contains("/") ? ofTable(text + folder) : this;
+    }
+
+    /**
+     * The files that bear the mark of their folder, apart from renamed copies.
      *
      * @param all the files below the table's folder, by their paths from there
      */
     List<FileEntry> among(Map<String, FileEntry> all) {
-        Set<String> otherTables = all.keySet().stream()
-                .map(NESTED_VERSION::matcher)
-                .filter(Matcher::matches)
-                .map(version -> version.group(1))
-                .collect(Collectors.toSet());
-        Pattern written = Pattern.compile(WRITTEN.replace("#", text));
         return all.entrySet().stream()
-                .filter(file -> written.matcher(file.getKey()).matches()
-                        && otherTables.stream().noneMatch(file.getKey()::startsWith))
+                .filter(file -> isOn(file.getKey()))
                 .map(Map.Entry::getValue)
                 .toList();
+    }
+
+    private boolean isOn(String path) {
+        return WRITTEN.stream()
+                .map(written -> written.matcher(path))
+                .anyMatch(parts -> parts.matches()
+                        && parts.group("mark").equals(in(parts.group("folder")).text()));
     }
 }

@@ -1,13 +1,13 @@
 package dev.weft.sql.lake.iceberg;
 
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.lake.folder.StoreReads;
+import io.airlift.log.Logger;
 import io.trino.filesystem.FileEntry;
-import io.trino.filesystem.FileIterator;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,7 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 
 /**
  * One listing of the folder of an Iceberg table, which says what may be deleted there. Other tables and other programs can have files
@@ -29,15 +28,14 @@ import org.apache.iceberg.TableMetadataParser;
  * @param entries the files below the folder, by their paths from there
  */
 record FolderListing(TrinoFileSystem files, Location location, Map<String, FileEntry> entries) {
-    static FolderListing of(TrinoFileSystem files, Location location) throws IOException {
-        int prefix = location.path().isEmpty()
-                ? 0
-                : location.path().replaceFirst("/?$", "/").length();
+    static FolderListing of(TrinoFileSystem files, Location location) {
         Map<String, FileEntry> entries = new HashMap<>();
-        for (FileIterator found = files.listFiles(location); found.hasNext(); ) {
-            FileEntry entry = found.next();
-            entries.put(entry.location().path().substring(prefix), entry);
-        }
+        StoreReads.reach(
+                location,
+                () -> StoreReads.anyFile(files, location, (path, entry) -> {
+                    entries.put(path, entry);
+                    return false;
+                }));
         return new FolderListing(files, location, entries);
     }
 
@@ -74,13 +72,14 @@ record FolderListing(TrinoFileSystem files, Location location, Map<String, FileE
             throw new TrinoException(
                     StandardErrorCode.NOT_SUPPORTED,
                     location
-                            + " holds later versions of the table than its service knows, so Weft cannot tell which files are orphans");
+                            + " holds later versions of the table than its service knows, so Weft cannot tell which files are unused");
         }
     }
 
     /** What goes with a table that a catalog service has forgotten. */
     List<Location> filesOf(TableMetadata table) {
-        if (hasGoneOnFrom(table)) {
+        if (!Deletions.areAllowedBy(table) || hasGoneOnFrom(table)) {
+            Logger.get(FolderListing.class).info("The files in %s stay, since another table may need them", location);
             return List.of();
         }
         Set<String> named = Deletions.filesNamedBy(table, files).stream()
@@ -121,13 +120,24 @@ record FolderListing(TrinoFileSystem files, Location location, Map<String, FileE
                 .orElse(List.of());
     }
 
-    /** A table of Weft's may have been registered with a service at one of its versions, which knows nothing of the later ones. */
+    /**
+     * A folder's table may have been registered with a service at one of its versions, which knows nothing of the later ones. One that
+     * cannot be read may be such a version.
+     */
     private boolean hasGoneOnFrom(TableMetadata table) {
-        return Stamp.on(table)
-                .filter(stamp -> versions()
-                        .anyMatch(version ->
-                                version.isByNumber() && version.number() > stamp.version() && isOf(table, version)))
-                .isPresent();
+        List<VersionFile> remembered = Stream.concat(
+                        Stream.ofNullable(table.metadataFileLocation()),
+                        table.previousFiles().stream().map(TableMetadata.MetadataLogEntry::file))
+                .flatMap(file -> VersionFile.at(Location.of(file)).stream())
+                .toList();
+        int known = Math.max(
+                VersionFile.highest(remembered),
+                Stamp.on(table).map(Stamp::version).orElse(0));
+        return known > 0
+                && versions()
+                        .anyMatch(version -> version.isByNumber()
+                                && version.number() > known
+                                && !version.read(files).isSurelyNotOf(table));
     }
 
     private Stream<VersionFile> versions() {
@@ -144,13 +154,7 @@ record FolderListing(TrinoFileSystem files, Location location, Map<String, FileE
         return read(version).map(FileMark::of).equals(Optional.of(FileMark.of(table)));
     }
 
-    /** A version that cannot be read may be anyone's. */
     private Optional<TableMetadata> read(VersionFile version) {
-        try {
-            return Optional.of(TableMetadataParser.read(
-                    Deletions.io(files), version.location().toString()));
-        } catch (RuntimeException _) {
-            return Optional.empty();
-        }
+        return version.read(files).ifWhole();
     }
 }

@@ -18,7 +18,8 @@ import org.apache.iceberg.exceptions.CommitStateUnknownException;
 /**
  * The Iceberg table in one subfolder, with its pointer in the cluster's catalog. Every creation, commit and drop is decided by moving
  * that pointer, and is then carried out in the folder. It is confirmed only after that, so the folder holds all that was confirmed,
- * whatever becomes of the catalog. Whoever looks at the table first finishes what another gateway has left half done.
+ * whatever becomes of the catalog. Whoever looks at the table first finishes a commit that another gateway has left half done.
+ * Only a creation finishes a drop, since no reader deletes files.
  */
 record FolderTable(TableFolder home, TablePointers pointers) {
     static FolderTable at(LakeFolder catalog, Location location, TablePointers pointers) {
@@ -46,7 +47,13 @@ record FolderTable(TableFolder home, TablePointers pointers) {
         if (!hint.says(highest)) {
             hint.set(highest);
         }
-        return !own.equals(standing.pointer()) && adopt(standing.pointer(), own.get())
+        // A drop may be under way, or the pointer may be that of another server's table. Only a write takes it over
+        // then.
+        boolean mayMove = standing.pointer()
+                .map(last -> last.state() != TablePointer.State.DROPPING
+                        && last.isAbout(home.catalog().server()))
+                .orElse(true);
+        return mayMove && !own.equals(standing.pointer()) && adopt(standing.pointer(), own.get())
                 ? new TableStanding(home, standing.family(), own, standing.versions())
                 : standing;
     }
@@ -69,9 +76,7 @@ record FolderTable(TableFolder home, TablePointers pointers) {
         }
         home.checkIsVacant();
         home.catalog().checkCanPublishIn(home.metadata());
-        standing.pointer()
-                .filter(pointer -> pointer.state() == TablePointer.State.DROPPING)
-                .ifPresent(dropped -> new TableDrop(home, dropped).carryOut(slot()));
+        standing.unfinishedDrop().ifPresent(drop -> drop.carryOut(slot()));
     }
 
     /**
@@ -85,7 +90,11 @@ record FolderTable(TableFolder home, TablePointers pointers) {
             TableStanding standing = look();
             int number = base.map(version -> numberAfter(version, standing)).orElseGet(() -> firstNumber(standing));
             var stamp = new Stamp(standing.family(), number, UUID.randomUUID().toString());
-            var commit = TablePointer.live(FileMark.identityOf(next), number, stamp.commit());
+            var commit = TablePointer.live(
+                    FileMark.identityOf(next),
+                    number,
+                    stamp.commit(),
+                    home.catalog().server());
             Publication publication = home.catalog().reach(() -> Publication.of(home, commit, stamp.putOn(next)));
             TableMetadata version = publication.version();
             if (tryCommit(standing.pointer(), publication)) {
@@ -98,13 +107,15 @@ record FolderTable(TableFolder home, TablePointers pointers) {
         for (TableStanding standing = look(); standing.holdsTable(); standing = look()) {
             TablePointer dropped = standing.requireOwn().in(TablePointer.State.DROPPING);
             home.catalog().checkCanPublishIn(home.metadata());
+            var drop = new TableDrop(home, dropped);
+            drop.announce();
             if (slot().move(standing.pointer(), dropped)) {
                 try {
-                    new TableDrop(home, dropped).carryOut(slot());
+                    drop.carryOut(slot());
                     return;
                 } catch (TrinoException e) {
                     throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
-                            "The table is dropped, but other engines may still see it, until a statement on its name succeeds. "
+                            "The table is dropped, but other engines may still see it, until you delete its folder or create a table of its name. "
                                     + e.getMessage(),
                             e);
                 }
@@ -137,21 +148,12 @@ record FolderTable(TableFolder home, TablePointers pointers) {
     }
 
     private static boolean isAheadOf(List<VersionFile> versions, TablePointer pointer) {
-        return switch (pointer.state()) {
-            case LIVE -> VersionFile.highest(versions) < pointer.version();
-            case DROPPING -> versions.stream().anyMatch(version -> version.number() <= pointer.version());
-            case DROPPED -> false;
-        };
+        return pointer.isLive() && VersionFile.highest(versions) < pointer.version();
     }
 
-    private void finish(TablePointer change) {
-        if (home.catalog().isReadOnly()) {
-            return;
-        }
-        if (change.isLive()) {
-            Publication.pending(home, change).ifPresent(draft -> home.catalog().reach(() -> draft.show(slot())));
-        } else {
-            new TableDrop(home, change).carryOut(slot());
+    private void finish(TablePointer commit) {
+        if (!home.catalog().isReadOnly()) {
+            Publication.pending(home, commit).ifPresent(draft -> home.catalog().reach(() -> draft.show(slot())));
         }
     }
 
@@ -192,7 +194,7 @@ record FolderTable(TableFolder home, TablePointers pointers) {
     /** Returns false if the pointer is no longer the expected one. */
     private boolean tryCommit(Optional<TablePointer> expected, Publication publication) {
         home.catalog().reach(() -> {
-            publication.writeDraft();
+            publication.writeDraft(pointers);
             return null;
         });
         if (!decide(expected, publication.commit())) {

@@ -11,6 +11,7 @@ import static org.apache.iceberg.expressions.Expressions.notNull;
 import static org.apache.iceberg.expressions.Expressions.or;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.Overlay;
@@ -38,6 +39,7 @@ import io.trino.spi.type.TypeUtils;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Method;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,8 +54,11 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Bound;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.MessageType;
 
 /** Cures for the wrong answers of Trino's Iceberg connector. The engine's agent finds this class by its name. */
 public final class IcebergMends {
@@ -194,7 +199,7 @@ public final class IcebergMends {
             Map<Integer, org.apache.iceberg.types.Type> types,
             Object lows,
             Object highs,
-            Object nulls,
+            Map<Integer, Long> nulls,
             List<IcebergColumnHandle> columns)
             throws Throwable {
         var current = new HashMap<Integer, org.apache.iceberg.types.Type>();
@@ -206,7 +211,24 @@ public final class IcebergMends {
                             ? TypeConverter.toIcebergType(type, column.getColumnIdentity())
                             : types.get(column.getId()));
         }
-        return original.invoke(current, lows, highs, nulls, columns);
+        Set<Integer> fields = columns.stream()
+                .filter(column -> !column.isBaseColumn())
+                .map(IcebergColumnHandle::getId)
+                .collect(Collectors.toSet());
+        // See mayHaveNull.
+        Map<Integer, Long> trusted = nulls == null ? null : Maps.filterKeys(nulls, id -> !fields.contains(id));
+        return original.invoke(current, lows, highs, trusted, columns);
+    }
+
+    /** A name has a dot if it is a field's. A column's may have one too, whose files are then read needlessly. */
+    @Fault(
+            is =
+                    "`IS NULL` on a field skips the files in which only its row is NULL, since Iceberg's own writers do not count those",
+            cure = "No file is skipped by a field's count of NULLs",
+            test = "`OtherEnginesTest`")
+    @Mend("/org/apache/iceberg/expressions/InclusiveMetricsEvaluator$MetricsEvalVisitor.isNull")
+    public static Boolean mayHaveNull(MethodHandle original, Object file, Bound<?> term) throws Throwable {
+        return term.ref().name().contains(".") || (Boolean) original.invoke(file, term);
     }
 
     /** Trino numbers the rows of each part of an Avro file from zero, and deletes rows by those numbers. So it reads such a file whole. */
@@ -219,24 +241,6 @@ public final class IcebergMends {
         return ((ContentScanTask<?>) task).file().format() == FileFormat.AVRO
                 ? List.of(task)
                 : original.invoke(task, bytes);
-    }
-
-    /**
-     * Iceberg deletes the file of each deletion vector that has expired, although other vectors in it may be in use. Such
-     * files are left to {@code remove_orphan_files}, which goes by what all versions name.
-     */
-    @Fault(
-            is = "`expire_snapshots` deletes a file of deletion vectors of which some are in use",
-            cure = "Such files are left to `remove_orphan_files`",
-            test = "`IcebergFiltersTest`")
-    @Mend("/org/apache/iceberg/IncrementalFileCleanup.findFilesToDelete")
-    public static Object expiredFiles(
-            MethodHandle original, Object cleanup, Object scanned, Object reverted, Object kept, Object specs)
-            throws Throwable {
-        var paths = (Set<?>) original.invoke(cleanup, scanned, reverted, kept, specs);
-        return paths.stream()
-                .filter(path -> !path.toString().endsWith(".puffin"))
-                .collect(Collectors.toSet());
     }
 
     /** Trino looks for the key of an equality delete among the table's columns. For a field of a row it reads NULL, which matches every row. */
@@ -279,6 +283,32 @@ public final class IcebergMends {
                 .filter(count -> !count.equals("0"))
                 .isPresent();
         return hasKeys ? Optional.empty() : original.invoke(metadata, session, handle);
+    }
+
+    /** Trino finds a column in a file by its number, but then reads it by its name in lower case. */
+    @Fault(
+            is = "Of two columns of a Parquet file whose names differ only in case, one shows the other's values",
+            cure = "Such a file is refused",
+            test = "`OtherEnginesTest`")
+    @Mend("plugin/iceberg/IcebergPageSourceProvider.createParquetIdToFieldMapping")
+    public static Object fieldsOfFile(MethodHandle original, MessageType file) throws Throwable {
+        checkNamesDiffer(file);
+        return original.invoke(file);
+    }
+
+    private static void checkNamesDiffer(GroupType group) {
+        Set<String> names = new HashSet<>();
+        for (var field : group.getFields()) {
+            if (!names.add(field.getName())) {
+                throw new TrinoException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "A Parquet file has two columns or fields named " + field.getName()
+                                + " that differ only in case; have the program that renamed or dropped one rewrite the table");
+            }
+            if (!field.isPrimitive()) {
+                checkNamesDiffer(field.asGroupType());
+            }
+        }
     }
 
     private static boolean isFloating(Type type) {

@@ -70,10 +70,10 @@ public final class NamingMends {
     @Fault.SameAs("NamingMends.removeOrphans")
     @Mend("plugin/iceberg/IcebergUtil.getLocationProvider")
     public static LocationProvider placesOfData(
-            MethodHandle original, Object table, Object location, Map<String, String> properties) throws Throwable {
+            MethodHandle original, Object table, String location, Map<String, String> properties) throws Throwable {
         var places = (LocationProvider) original.invoke(table, location, properties);
         String mark = properties.get(MARK);
-        return mark == null ? places : marking(places, new FileMark(mark));
+        return mark == null ? places : marking(places, location, new FileMark(mark));
     }
 
     @Fault.SameAs("NamingMends.removeOrphans")
@@ -87,7 +87,13 @@ public final class NamingMends {
             Object vectors,
             Object engine)
             throws Throwable {
-        return original.invoke(session, table, marking(places, FileMark.of(versionOf(table))), files, vectors, engine);
+        return original.invoke(
+                session,
+                table,
+                marking(places, table.location(), FileMark.of(versionOf(table))),
+                files,
+                vectors,
+                engine);
     }
 
     /** Only a transaction knows the table that it is about to create. */
@@ -124,6 +130,7 @@ public final class NamingMends {
             Object name,
             Object expiration)
             throws Throwable {
+        Deletions.checkAreAllowedBy(versionOf(table));
         TrinoFileSystem own = Reflection.newProxy(TrinoFileSystem.class, (_, method, arguments) -> {
             if (!method.getName().equals("listFiles")) {
                 return Overlay.call(files, method, arguments);
@@ -141,12 +148,17 @@ public final class NamingMends {
         return table == null ? name : FileMark.of(table).on(name);
     }
 
-    private static LocationProvider marking(LocationProvider places, FileMark mark) {
+    private static LocationProvider marking(LocationProvider places, String table, FileMark mark) {
+        String home = table.replaceFirst("/*$", "/");
         return Reflection.newProxy(LocationProvider.class, (_, method, arguments) -> {
-            if (method.getName().equals("newDataLocation")) {
-                arguments[arguments.length - 1] = mark.on((String) arguments[arguments.length - 1]);
+            Object result = Overlay.call(places, method, arguments);
+            if (!method.getName().equals("newDataLocation")) {
+                return result;
             }
-            return Overlay.call(places, method, arguments);
+            var file = (String) result;
+            String folder = file.substring(0, file.lastIndexOf('/'));
+            FileMark ofFolder = folder.startsWith(home) ? mark.in(folder.substring(home.length())) : mark;
+            return folder + "/" + ofFolder.on(file.substring(folder.length() + 1));
         });
     }
 

@@ -6,6 +6,7 @@ import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.tables.attached.TablePointer;
 import dev.weft.sql.tables.attached.TablePointers;
 import io.trino.filesystem.Location;
+import io.trino.spi.TrinoException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -50,15 +51,21 @@ record Publication(TableFolder home, TablePointer commit, byte[] contents) {
     }
 
     TableMetadata version() {
-        return file().parse(contents).orElseThrow();
+        return file().parse(contents).ifWhole().orElseThrow();
     }
 
     private VersionFile file() {
         return VersionFile.numbered(home, commit.version(), VersionFile.isCompressed(contents));
     }
 
-    void writeDraft() throws IOException {
+    void writeDraft(TablePointers pointers) throws IOException {
         home.catalog().files().newOutputFile(draft(home, commit)).createOrOverwrite(contents);
+        try {
+            home.catalog().mounted(draft(home, commit)).ifPresent(pointers::requireShared);
+        } catch (TrinoException e) {
+            home.catalog().tidy(home.location(), this::deleteDraft);
+            throw e;
+        }
     }
 
     void deleteDraft() throws IOException {
@@ -95,11 +102,13 @@ record Publication(TableFolder home, TablePointer commit, byte[] contents) {
         }
         boolean hasSuccessor = VersionFile.highest(versions) > file.number()
                 && versions.getLast()
-                        .read(home.catalog())
+                        .read(home.files())
+                        .ifWhole()
                         .map(FileMark::identityOf)
                         .equals(Optional.of(commit.table()));
         return !hasSuccessor
                 && file.parse(contents)
+                        .ifWhole()
                         .filter(version -> TableStanding.isHollow(home, version))
                         .isPresent();
     }

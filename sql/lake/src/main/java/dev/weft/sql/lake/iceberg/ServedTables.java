@@ -2,12 +2,10 @@ package dev.weft.sql.lake.iceberg;
 
 import static com.google.inject.multibindings.MapBinder.newMapBinder;
 
-import com.google.common.base.Throwables;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Binder;
 import com.google.inject.Key;
 import com.google.inject.Provider;
-import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.spi.Overlay;
 import io.airlift.configuration.AbstractConfigurationAwareModule;
 import io.airlift.log.Logger;
@@ -18,7 +16,6 @@ import io.trino.filesystem.s3.FileSystemS3;
 import io.trino.filesystem.s3.S3FileSystemModule;
 import io.trino.metastore.TableInfo;
 import io.trino.plugin.iceberg.CorruptedIcebergTableHandle;
-import io.trino.plugin.iceberg.IcebergErrorCode;
 import io.trino.plugin.iceberg.IcebergFileSystemFactory;
 import io.trino.plugin.iceberg.IcebergTableCredentials;
 import io.trino.plugin.iceberg.IcebergTableHandle;
@@ -35,7 +32,6 @@ import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.ConnectorTableMetadata;
 import io.trino.spi.connector.SchemaTableName;
-import io.trino.spi.connector.TableNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,13 +39,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.exceptions.ForbiddenException;
-import org.apache.iceberg.exceptions.NoSuchTableException;
 
 /**
  * Keeps the connector of a catalog service from deleting files that are not the named table's. The connector deletes by
@@ -113,11 +106,12 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                 var session = (ConnectorSession) arguments[0];
                 return switch (execution.procedureId()) {
                     case REMOVE_ORPHAN_FILES -> {
-                        checkHasOneName(session, execution.schemaTableName());
+                        checkHasOneName(session, currentVersion(session, execution.schemaTableName()));
                         yield procedure.call();
                     }
                     case EXPIRE_SNAPSHOTS ->
                         ScopedValue.where(EXPIRING, Location.of(execution.tableLocation()))
+                                .where(ExpiryMends.SOLE_OWNER, expiry -> checkIsSoleOwner(session, expiry))
                                 .call(procedure);
                     default -> procedure.call();
                 };
@@ -163,26 +157,25 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         }
     }
 
-    /** A table that is registered twice goes on as two, and what one has written since would pass for orphans of the other. */
-    private void checkHasOneName(ConnectorSession session, SchemaTableName name) {
-        Optional<String> identity = Optional.of(FileMark.identityOf(currentVersion(session, name)));
-        List<String> names = listedTables(session).stream()
-                .gather(Gatherers.mapConcurrent(
-                        LakeFolder.READS_AT_ONCE,
-                        table -> Optional.of(table.name())
-                                .filter(_ -> identityOfListed(table).equals(identity))))
-                .flatMap(Optional::stream)
-                .toList();
+    private void checkIsSoleOwner(ConnectorSession session, Expiry expiry) {
+        TrinoFileSystem files = files(session, Optional.of(IcebergTableCredentials.forFileIO(expiry.io())));
+        FolderListing.of(files, Location.of(expiry.after().location())).checkIsUpToDate(expiry.after());
+        checkHasOneName(session, expiry.after());
+    }
+
+    /** A table that is registered twice goes on as two, and what one of them needs would pass for unused by the other. */
+    private void checkHasOneName(ConnectorSession session, TableMetadata table) {
+        Set<String> names = new TreeSet<>(census(session).names().get(FileMark.identityOf(table)));
         if (names.size() > 1) {
             throw new TrinoException(
                     StandardErrorCode.NOT_SUPPORTED,
-                    "Weft cannot tell which files are orphans, because one table has the names "
+                    "Weft cannot tell which files are unused, because one table has the names "
                             + String.join(" and ", names));
         }
     }
 
-    private List<ListedTable> listedTables(ConnectorSession session) {
-        return ListedTable.all(() -> catalogs.get().create(session.getIdentity()), session);
+    private TableCensus census(ConnectorSession session) {
+        return TableCensus.take(() -> ListedTable.all(() -> catalogs.get().create(session.getIdentity()), session));
     }
 
     private TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
@@ -239,15 +232,9 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         BaseTable table = catalog.loadTable(session, name);
         TrinoFileSystem files = files(session, Optional.of(IcebergTableCredentials.forFileIO(table.io())));
         TableMetadata version = table.operations().current();
-        List<Location> own;
-        try {
-            own = isCopy(version)
-                    ? List.of()
-                    : FolderListing.of(files, Location.of(version.location())).filesOf(version);
-        } catch (IOException e) {
-            throw new TrinoException(
-                    IcebergErrorCode.ICEBERG_FILESYSTEM_ERROR, "Cannot list the files in " + version.location(), e);
-        }
+        List<Location> own = isCopy(version)
+                ? List.of()
+                : FolderListing.of(files, Location.of(version.location())).filesOf(version);
         if (!FileMark.identityOf(currentVersion(session, name)).equals(FileMark.identityOf(version))) {
             throw new TrinoException(
                     StandardErrorCode.TRANSACTION_CONFLICT,
@@ -263,10 +250,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             return;
         }
         try {
-            Set<String> listed = listedTables(session).stream()
-                    .gather(Gatherers.mapConcurrent(LakeFolder.READS_AT_ONCE, ServedTables::identityOfListed))
-                    .flatMap(Optional::stream)
-                    .collect(Collectors.toSet());
+            Set<String> listed = census(session).seen();
             for (Forgotten table : tables) {
                 if (!listed.contains(table.identity())) {
                     table.files().deleteFiles(table.own());
@@ -277,21 +261,6 @@ final class ServedTables extends AbstractConfigurationAwareModule {
                     .warn(
                             "Dropped %s, but files stay: %s",
                             tables.stream().map(Forgotten::name).toList(), e.getMessage());
-        }
-    }
-
-    /** Returns nothing for a table that is gone, or that is closed to our keys, as the dropped one was not. */
-    private static Optional<String> identityOfListed(ListedTable table) {
-        try {
-            return Optional.of(FileMark.identityOf(table.currentVersion()));
-        } catch (RuntimeException e) {
-            if (Throwables.getCausalChain(e).stream()
-                    .anyMatch(cause -> cause instanceof TableNotFoundException
-                            || cause instanceof NoSuchTableException
-                            || cause instanceof ForbiddenException)) {
-                return Optional.empty();
-            }
-            throw e;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.sql.lake.iceberg;
 
+import com.google.common.base.Suppliers;
 import dev.weft.sql.tables.attached.TablePointer;
 import io.trino.filesystem.Location;
 import io.trino.spi.StandardErrorCode;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
@@ -23,13 +25,17 @@ final class TableStanding {
     private final String family;
     private final Optional<TablePointer> pointer;
     private final List<VersionFile> versions;
-    private final Map<VersionFile, Optional<TableMetadata>> contents = new HashMap<>();
+    private final Map<VersionFile, VersionFile.Contents> contents = new HashMap<>();
+    private final Supplier<Optional<TableDrop>> unfinishedDrop;
 
     TableStanding(TableFolder home, String family, Optional<TablePointer> pointer, List<VersionFile> versions) {
         this.home = home;
         this.family = family;
         this.pointer = pointer;
         this.versions = versions;
+        unfinishedDrop = Suppliers.memoize(() -> pointer.filter(last -> last.state() == TablePointer.State.DROPPING)
+                .map(last -> new TableDrop(home, last))
+                .filter(TableDrop::isAnnounced));
     }
 
     Optional<TablePointer> pointer() {
@@ -42,6 +48,11 @@ final class TableStanding {
 
     String family() {
         return family;
+    }
+
+    /** The drop that the pointer has decided, if it has yet to delete the versions in this very folder. */
+    Optional<TableDrop> unfinishedDrop() {
+        return unfinishedDrop.get();
     }
 
     boolean holdsTable() {
@@ -69,18 +80,36 @@ final class TableStanding {
             throw notSupported("Another program has overwritten " + lost.location()
                     + ", which Weft had committed; to read the table regardless, " + howToName(last));
         });
-        // Another program's commit on top of Weft's is read, but not a file that merely has such a name.
+        // Another program's commit on top of Weft's is read, but not a version of another table that has such a name.
         boolean isAstray = live().filter(own -> last.number() > own.version() && !isOf(own, last))
                 .isPresent();
-        return isAstray ? lastOwn().or(() -> Optional.of(last)) : Optional.of(last);
+        return isAstray
+                ? lastOwn().flatMap(this::read).flatMap(this::latestThatMayBeOf).or(() -> Optional.of(last))
+                : Optional.of(last);
     }
 
-    /** Says why a table cannot be read, if the version of its last commit is gone. */
+    /** Says why a table cannot be read, if the version of its last commit is gone, or another program's is illegible. */
     Optional<String> loss() {
         return pointer.filter(_ -> holdsTable() && stranger().isEmpty() && lacksLastCommit())
                 .map(lost -> "Weft committed the version " + lost.version() + " of the table in " + home.location()
                         + ", whose file is gone; put that back, or drop the table, or to read the last that is left, "
-                        + howToName(versions.getLast()));
+                        + howToName(versions.getLast()))
+                .or(() -> live().flatMap(own -> current().filter(version -> version.number() > own.version()))
+                        .flatMap(this::illegibility));
+    }
+
+    private Optional<String> illegibility(VersionFile version) {
+        int index = versions.indexOf(version);
+        return index > 0 && contentsOf(version) instanceof VersionFile.Contents.Illegible(String reason)
+                ? Optional.of("%s is damaged, or of a kind that Weft does not know (%s); to read the one before it, %s"
+                        .formatted(version.location(), reason, howToName(versions.get(index - 1))))
+                : Optional.empty();
+    }
+
+    private Optional<VersionFile> latestThatMayBeOf(TableMetadata table) {
+        return versions.reversed().stream()
+                .filter(version -> !contentsOf(version).isSurelyNotOf(table))
+                .findFirst();
     }
 
     /** The pointer that the table should have, if Weft committed its latest version and the folder holds no rival of that. */
@@ -92,7 +121,7 @@ final class TableStanding {
         Optional<TableMetadata> table = read(last);
         if (table.isEmpty() || lacksLastCommit()) {
             // A damaged table can still be dropped.
-            return live().filter(own -> own.version() >= last.number());
+            return liveHere().filter(own -> own.version() >= last.number());
         }
         boolean isKnown = live().filter(own -> isOf(own, last)).isPresent();
         return table.filter(latest -> home.isAt(latest.location())
@@ -100,7 +129,8 @@ final class TableStanding {
                 .map(latest -> TablePointer.live(
                         FileMark.identityOf(latest),
                         last.number(),
-                        Stamp.on(latest).map(Stamp::commit).orElse("")));
+                        Stamp.on(latest).map(Stamp::commit).orElse(""),
+                        home.catalog().server()));
     }
 
     /** Refuses to change a table that is not Weft's alone. */
@@ -109,7 +139,11 @@ final class TableStanding {
     }
 
     Optional<TableMetadata> read(VersionFile version) {
-        return contents.computeIfAbsent(version, _ -> version.read(home.catalog()));
+        return contentsOf(version).ifWhole();
+    }
+
+    private VersionFile.Contents contentsOf(VersionFile version) {
+        return contents.computeIfAbsent(version, _ -> version.read(home.files()));
     }
 
     /** Whether the files that a version names are gone, as those of a dropped table are. */
@@ -176,7 +210,7 @@ final class TableStanding {
         throw undecidable();
     }
 
-    /** Whether a service, or a writer that has gone its own way, has a later version of the table with other rows or columns. */
+    /** Whether a service, or a writer that has gone its own way, may have a later version of the table with other rows or columns. */
     private boolean isOutrun(VersionFile own) {
         TableMetadata table = read(own).orElseThrow();
         return Stream.concat(
@@ -184,11 +218,12 @@ final class TableStanding {
                                 .filter(version -> !version.isByNumber())
                                 .limit(1),
                         Stream.of(versions.getLast()).filter(last -> last.number() > own.number()))
-                .flatMap(version -> read(version).stream())
-                .anyMatch(other -> FileMark.of(other).equals(FileMark.of(table))
-                        && !(other.schema().sameSchema(table.schema())
+                .filter(version -> !contentsOf(version).isSurelyNotOf(table))
+                .anyMatch(version -> read(version)
+                        .filter(other -> other.schema().sameSchema(table.schema())
                                 && Objects.equals(
-                                        other.ref(SnapshotRef.MAIN_BRANCH), table.ref(SnapshotRef.MAIN_BRANCH))));
+                                        other.ref(SnapshotRef.MAIN_BRANCH), table.ref(SnapshotRef.MAIN_BRANCH)))
+                        .isEmpty());
     }
 
     private TrinoException undecidable() {
@@ -207,7 +242,8 @@ final class TableStanding {
 
     /** A commit that has found its name taken still has its draft, and one that has met a compressed rival has withdrawn. */
     private boolean isOverwritten(VersionFile version) {
-        return live().filter(own -> version.equals(VersionFile.numbered(home, own.version(), false))
+        return liveHere()
+                .filter(own -> version.equals(VersionFile.numbered(home, own.version(), false))
                         && isOf(own, version)
                         && !isOwn(version)
                         && !Publication.isPending(home, own))
@@ -234,7 +270,8 @@ final class TableStanding {
     /** A catalog that may not write cannot finish a commit, and reads the version before it, as other engines do. */
     private boolean lacksLastCommit() {
         VersionFile last = versions.getLast();
-        return live().filter(own -> last.number() < own.version()
+        return liveHere()
+                .filter(own -> last.number() < own.version()
                         && isOf(own, last)
                         && !(home.catalog().isReadOnly() && Publication.isPending(home, own)))
                 .isPresent();
@@ -242,12 +279,19 @@ final class TableStanding {
 
     /** A version that arrives after its table's drop is hollow. One that someone has put back with its files is a table again. */
     private boolean isOfDroppedTable(VersionFile version) {
-        return pointer.filter(last -> !last.isLive() && version.isByNumber())
-                .filter(last -> read(version)
-                        .map(table -> (last.state() == TablePointer.State.DROPPING && isOf(last, version))
-                                || (isOwn(version) && home.isAt(table.location()) && isHollow(home, table)))
-                        .orElse(last.state() == TablePointer.State.DROPPING && version.number() <= last.version()))
-                .isPresent();
+        if (pointer.filter(last -> !last.isLive()).isEmpty() || !version.isByNumber()) {
+            return false;
+        }
+        TablePointer dropped = pointer.orElseThrow();
+        // A drop deletes its notice after the versions, so that is looked for first.
+        boolean isDoomed = unfinishedDrop().isPresent();
+        return switch (contentsOf(version)) {
+            case VersionFile.Contents.Whole(TableMetadata table) ->
+                (isDoomed && isOf(dropped, version))
+                        || (isOwn(version) && home.isAt(table.location()) && isHollow(home, table));
+            case VersionFile.Contents.Illegible _ -> isDoomed && version.number() <= dropped.version();
+            case VersionFile.Contents.Absent _ -> true;
+        };
     }
 
     private boolean isOf(TablePointer table, VersionFile version) {
@@ -256,6 +300,11 @@ final class TableStanding {
 
     private Optional<TablePointer> live() {
         return pointer.filter(TablePointer::isLive);
+    }
+
+    /** Only such a pointer shows that the folder has lost a commit. A copy on another server may never have had it. */
+    private Optional<TablePointer> liveHere() {
+        return live().filter(own -> own.isAbout(home.catalog().server()));
     }
 
     private static TrinoException notSupported(String message) {

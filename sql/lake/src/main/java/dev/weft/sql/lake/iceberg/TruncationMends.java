@@ -13,8 +13,12 @@ import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.type.BigintType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Decimals;
 import io.trino.spi.type.IntegerType;
 import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -204,6 +208,37 @@ public final class TruncationMends {
             throws Throwable {
         checkHasPartition(BigintType.BIGINT.getLong(values, position), Long.MIN_VALUE, width);
         return (long) original.invoke(values, position, width);
+    }
+
+    @Fault(
+            is =
+                    "A negative decimal whose truncation has a digit too many fails the commit, which is reported as in doubt",
+            cure = "It is refused as it is written",
+            test = "`IcebergFiltersTest`")
+    @Mend("plugin/iceberg/PartitionTransforms.truncateShortDecimal")
+    public static long partitionOfShortDecimal(
+            MethodHandle original, DecimalType type, Block values, int position, BigInteger width) throws Throwable {
+        checkHasPartition(Decimals.readBigDecimal(type, values, position), type, width);
+        return (long) original.invoke(type, values, position, width);
+    }
+
+    @Fault.SameAs("TruncationMends.partitionOfShortDecimal")
+    @Mend("plugin/iceberg/PartitionTransforms.truncateLongDecimal")
+    public static Object partitionOfLongDecimal(
+            MethodHandle original, DecimalType type, Block values, int position, BigInteger width) throws Throwable {
+        checkHasPartition(Decimals.readBigDecimal(type, values, position), type, width);
+        return original.invoke(type, values, position, width);
+    }
+
+    private static void checkHasPartition(BigDecimal value, DecimalType type, BigInteger width) {
+        var truncated = new BigDecimal(
+                value.unscaledValue().subtract(value.unscaledValue().mod(width)), value.scale());
+        if (truncated.precision() > type.getPrecision()) {
+            throw new TrinoException(
+                    StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "%s is truncated to %s, which is too low for %s; partition the table in another way"
+                            .formatted(value.toPlainString(), truncated.toPlainString(), type));
+        }
     }
 
     private static void checkHasPartition(long value, long least, int width) {

@@ -19,7 +19,8 @@ final class UnstampedTables {
         VersionFile oldest = versions.getFirst();
         return versions.stream().allMatch(UnstampedTables::hasWeftsName)
                 && isWefts(latest, versions.getLast())
-                && oldest.read(catalog)
+                && oldest.read(catalog.files())
+                        .ifWhole()
                         .filter(first -> FileMark.of(first).equals(FileMark.of(latest)) && isWefts(first, oldest))
                         .isPresent();
     }

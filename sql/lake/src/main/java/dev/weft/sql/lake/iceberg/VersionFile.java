@@ -1,7 +1,9 @@
 package dev.weft.sql.lake.iceberg;
 
-import dev.weft.sql.lake.folder.LakeFolder;
+import com.google.common.base.Throwables;
+import dev.weft.sql.lake.folder.StoreReads;
 import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +28,25 @@ import org.apache.iceberg.TableMetadataParser;
 record VersionFile(Location location, int number, boolean isByNumber) {
     private static final Pattern NAME =
             Pattern.compile("(?:v(\\d{1,9})|(\\d{1,9})-[-0-9a-fA-F]+)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
+
+    /** What a reading of the file has found. A store that refuses or fails gives none of these. */
+    sealed interface Contents {
+        record Whole(TableMetadata table) implements Contents {}
+
+        record Absent() implements Contents {}
+
+        /** It is damaged, or has a format or a type that Weft does not know. So it may be a version of any table. */
+        record Illegible(String reason) implements Contents {}
+
+        default Optional<TableMetadata> ifWhole() {
+            return this instanceof Whole(TableMetadata table) ? Optional.of(table) : Optional.empty();
+        }
+
+        default boolean isSurelyNotOf(TableMetadata other) {
+            return this instanceof Whole(TableMetadata table)
+                    && !FileMark.of(table).equals(FileMark.of(other));
+        }
+    }
 
     static Optional<VersionFile> at(Location file) {
         Matcher name = NAME.matcher(file.fileName());
@@ -69,19 +90,25 @@ record VersionFile(Location location, int number, boolean isByNumber) {
         return contents.length > 1 && ((contents[0] & 0xff) | (contents[1] & 0xff) << 8) == GZIPInputStream.GZIP_MAGIC;
     }
 
-    /** Returns nothing if the file is gone or damaged, and fails if its store does. */
-    Optional<TableMetadata> read(LakeFolder catalog) {
-        return catalog.readIfPresent(location).flatMap(this::parse);
+    /** It fails if the store does. */
+    Contents read(TrinoFileSystem files) {
+        return StoreReads.reach(location, () -> StoreReads.readIfPresent(files, location))
+                .map(this::parse)
+                .orElseGet(Contents.Absent::new);
     }
 
-    Optional<TableMetadata> parse(byte[] contents) {
+    Contents parse(byte[] contents) {
         try (InputStream text = isCompressed(contents)
                 ? new GZIPInputStream(new ByteArrayInputStream(contents))
                 : new ByteArrayInputStream(contents)) {
-            return Optional.of(TableMetadataParser.fromJson(
+            return new Contents.Whole(TableMetadataParser.fromJson(
                     location.toString(), new String(text.readAllBytes(), StandardCharsets.UTF_8)));
-        } catch (IOException | RuntimeException _) {
-            return Optional.empty();
+        } catch (IOException | RuntimeException e) {
+            return new Contents.Illegible(
+                    String.valueOf(Throwables.getRootCause(e).getMessage())
+                            .lines()
+                            .findFirst()
+                            .orElse(""));
         }
     }
 }

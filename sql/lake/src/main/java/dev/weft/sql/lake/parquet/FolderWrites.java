@@ -120,7 +120,7 @@ final class FolderWrites implements ConnectorMetadata {
             throw overtaken(location);
         }
         folder.checkCanPublishIn(location);
-        pointer.filter(last -> last.state() == TablePointer.State.DROPPING)
+        pointer.filter(last -> manifests.isBeingDropped(location, last))
                 .ifPresent(dropped -> manifests.carryOutDrop(location, dropped, List.of()));
         atBeginning = pointer;
         var target = new FolderSink.Target(
@@ -179,8 +179,9 @@ final class FolderWrites implements ConnectorMetadata {
                     .createOrOverwrite(Json.toBytes(manifest));
             return null;
         });
+        folder.mounted(Manifests.draft(table, target.write())).ifPresent(manifests.pointers()::requireShared);
         var commit = TablePointer.live(
-                target.write(), atBeginning.map(TablePointer::version).orElse(0) + 1, target.write());
+                target.write(), atBeginning.map(TablePointer::version).orElse(0) + 1, target.write(), folder.server());
         Optional<TablePointer> expected;
         do {
             expected = pointerIfNotOvertaken(table);
@@ -260,7 +261,7 @@ final class FolderWrites implements ConnectorMetadata {
             String write = TableFiles.writeOf(manifest.get()).orElseThrow(() -> notWefts(table));
             // An earlier table may have had a pointer that a restore has forgotten, or none.
             var dropped = TablePointer.live(
-                            write, pointer.map(TablePointer::version).orElse(1), write)
+                            write, pointer.map(TablePointer::version).orElse(1), write, folder.server())
                     .in(TablePointer.State.DROPPING);
             folder.reach(() -> {
                 // Without their manifest the table's own files are leftovers too, should this gateway get no further.
@@ -279,7 +280,7 @@ final class FolderWrites implements ConnectorMetadata {
             manifests.carryOutDrop(table, dropped, leftovers);
         } catch (TrinoException e) {
             throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
-                    "The table is dropped, but other programs may still see it, until a statement on its name succeeds. "
+                    "The table is dropped, but other programs may still see it, until you delete its folder or create a table of its name. "
                             + e.getMessage(),
                     e);
         }

@@ -56,15 +56,18 @@ record Manifests(LakeFolder folder, TablePointers pointers) {
         if (isOf(last, published) && last.isLive()) {
             return published;
         }
-        if (isOf(last, published) && last.state() == TablePointer.State.DROPPING) {
-            if (!folder.isReadOnly()) {
-                carryOutDrop(table, last, List.of());
-            }
+        if (isOf(last, published) && isBeingDropped(table, last)) {
             return Optional.empty();
         }
         // The pointer may be behind, as after a restore, and someone may have put a dropped table back.
         Optional<Manifest> other = published.filter(manifest -> !isHollow(table, manifest));
         return other.isPresent() || !last.isLive() ? other : finishCommit(table, last);
+    }
+
+    /** A drop marks its folder before it moves the pointer. A copy that is put in the table's place, or lies on another server, has no such mark. */
+    boolean isBeingDropped(Location table, TablePointer last) {
+        return last.state() == TablePointer.State.DROPPING
+                && new UnfinishedWrites(folder, table).isMarked(last.table());
     }
 
     /**
@@ -107,6 +110,7 @@ record Manifests(LakeFolder folder, TablePointers pointers) {
             withdraw(table, dropped);
             return null;
         });
+        folder.tidy(table, () -> slot(table).move(Optional.of(dropped), dropped.in(TablePointer.State.DROPPED)));
         folder.tidy(table, () -> {
             List<Location> files = new ArrayList<>();
             List<Location> markers = new ArrayList<>(List.of(new UnfinishedWrites(folder, table).marker(write)));
@@ -120,7 +124,6 @@ record Manifests(LakeFolder folder, TablePointers pointers) {
             folder.files().deleteFiles(files);
             folder.files().deleteFiles(markers);
             folder.deleteEmptyFolders(table);
-            slot(table).move(Optional.of(dropped), dropped.in(TablePointer.State.DROPPED));
         });
     }
 
@@ -169,6 +172,11 @@ record Manifests(LakeFolder folder, TablePointers pointers) {
     }
 
     private Optional<Manifest> read(Location manifest) {
-        return folder.readIfPresent(manifest).map(contents -> Json.read(contents, Manifest.class));
+        try {
+            return folder.readIfPresent(manifest).map(contents -> Json.read(contents, Manifest.class));
+        } catch (IllegalArgumentException _) {
+            throw TableFiles.refusal(manifest
+                    + " is damaged, so Weft cannot tell which files hold the table's rows; put a sound copy back");
+        }
     }
 }

@@ -152,7 +152,7 @@ public final class ParquetFactory implements ConnectorFactory {
 
         @Override
         public ConnectorPageSourceProviderFactory getPageSourceProviderFactory() {
-            return () -> new CheckedReads(folder, hive.getPageSourceProvider());
+            return () -> UnreplacedReads.of(folder, new CheckedReads(folder, hive.getPageSourceProvider()));
         }
 
         @Override

@@ -3,6 +3,7 @@ package dev.weft.sql.lake.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.weft.sql.io.load.TableFormats;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
@@ -32,10 +33,11 @@ final class TableFiles {
     private static final Pattern WEFTS_FILE =
             Pattern.compile("weft-(?:([0-9a-f]{16})-)?([-0-9a-f]{36})-[-0-9a-f]{36}\\.parquet");
 
-    private static final Pattern OTHER_FORMAT =
-            Pattern.compile("(.*/)?(_delta_log/|\\.hoodie/|metadata/[^/]*\\.metadata\\.json).*");
-
     record Manifest(int format, List<String> files) {
+        Manifest {
+            files = List.copyOf(files);
+        }
+
         Manifest(List<String> files) {
             this(1, files);
         }
@@ -107,9 +109,7 @@ final class TableFiles {
         SortedMap<String, FileEntry> files = new TreeMap<>();
         List<String> leftovers = new ArrayList<>();
         folder.walk(table, (path, entry) -> {
-            if (OTHER_FORMAT.matcher(path).matches()) {
-                throw otherFormat(table);
-            }
+            TableFormats.ofFile(table.fileName() + "/" + path).ifPresent(format -> refuseFormat(table, format));
             boolean listed = unseen.remove(path);
             if (!listed && isLeftover.test(path)) {
                 leftovers.add(path);
@@ -145,9 +145,7 @@ final class TableFiles {
 
     /** Refuses a location that is itself a table of another format, or a part of one, since its subfolders would pass for tables. */
     static void checkIsOutsideOtherFormats(LakeFolder folder) {
-        folder.enclosingTable().ifPresent(table -> {
-            throw otherFormat(table);
-        });
+        folder.forEachEnclosingTable(TableFiles::refuseFormat);
     }
 
     /** Programs leave empty files as markers, but one that is named as Parquet has lost its rows. */
@@ -156,10 +154,9 @@ final class TableFiles {
                 && Stream.of(path.split("/")).noneMatch(LakeFolder::isHidden);
     }
 
-    private static TrinoException otherFormat(Location table) {
-        return refusal(
-                table
-                        + " holds an Iceberg, Delta or Hudi table, whose files may have deleted rows; it cannot be read as plain Parquet");
+    private static void refuseFormat(Location table, String format) {
+        throw refusal(table + " holds " + format
+                + ", whose files may have deleted or uncommitted rows; it cannot be read as plain Parquet");
     }
 
     static TrinoException ofUnknownOrigin(Location table, String path) {

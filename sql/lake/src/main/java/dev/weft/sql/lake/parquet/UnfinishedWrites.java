@@ -48,7 +48,7 @@ record UnfinishedWrites(LakeFolder folder, Location table) {
                 && known.computeIfAbsent(TableFiles.writeOf(path).orElseThrow(), this::isMarked);
     }
 
-    private boolean isMarked(String write) {
+    boolean isMarked(String write) {
         return folder.reach(() -> folder.files().newInputFile(marker(write)).exists());
     }
 }

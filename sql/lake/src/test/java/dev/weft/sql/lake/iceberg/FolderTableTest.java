@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.sql.lake.UnheardCatalog;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.testkit.MemoryCatalog;
+import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -19,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A change whose gateway does not hear the catalog's answer is in doubt, and the next statement finishes it. */
+/** A change whose gateway does not hear the catalog's answer is in doubt, and a later statement finishes it. */
 final class FolderTableTest {
     @TempDir
     private Path dir;
@@ -85,9 +88,23 @@ final class FolderTableTest {
         });
 
         assertThat(readOnly.exists()).isFalse();
-        assertThat(dir.resolve("t")).exists();
         assertThat(table.exists()).isFalse();
+        assertThat(dir.resolve("t/metadata/v1.metadata.json")).exists();
+
+        table.prepareCreation();
         assertThat(dir.resolve("t")).doesNotExist();
+    }
+
+    @Test
+    void aCreationThatOtherNodesDoNotSeeIsNeverFinished() {
+        var pointers = new TablePointers(new MemoryCatalog(), "cluster", draft -> {
+            assertThat(draft).exists();
+            throw new TrinoException(StandardErrorCode.NOT_SUPPORTED, "not shared");
+        });
+        var alone = new FolderTable(table.home(), pointers);
+
+        assertThatThrownBy(() -> alone.commit(Optional.empty(), first)).hasMessage("not shared");
+        assertThat(alone.exists()).isFalse();
     }
 
     private static TableMetadata current(FolderTable table) {

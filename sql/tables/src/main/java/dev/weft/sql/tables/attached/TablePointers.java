@@ -8,10 +8,12 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.sql.tables.catalog.WeftError;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -28,8 +30,11 @@ public final class TablePointers {
 
     private final Catalog catalog;
     private final String cluster;
+    private final Consumer<Path> sharing;
 
-    public TablePointers(Catalog catalog, String cluster) {
+    /** @param sharing refuses a file that the other nodes do not see */
+    public TablePointers(Catalog catalog, String cluster, Consumer<Path> sharing) {
+        this.sharing = sharing;
         this.catalog = catalog;
         this.cluster = cluster;
     }
@@ -46,6 +51,11 @@ public final class TablePointers {
     /** The name in which this cluster commits. It shares that with the cluster whose backup it began with, and with all others that did. */
     public String family() {
         return asking(() -> catalog.snapshot(FAMILY).get(FAMILY, String.class).orElse(cluster));
+    }
+
+    /** Refuses the draft of a commit on a file system unless other nodes see it, since its pointer would be theirs too. */
+    public void requireShared(Path draft) {
+        sharing.accept(draft);
     }
 
     /** @param kind the connector that writes the table */

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.attached;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.base.Json;
@@ -13,12 +14,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class TablePointersTest {
-    private static final TablePointer FIRST = TablePointer.live("table", 1, "first");
+    private static final TablePointer FIRST = TablePointer.live("table", 1, "first", "");
     private static final TablePointer DROPPED = FIRST.in(TablePointer.State.DROPPED);
 
     private final Catalog catalog = new MemoryCatalog();
-    private final TablePointers pointers = new TablePointers(catalog, "own");
+    private final TablePointers pointers = new TablePointers(catalog, "own", _ -> {});
     private final TablePointers.Slot slot = pointers.at("iceberg", "s3://lake/t");
+
+    @Test
+    void aPointerOfFormat3IsAboutEveryAddress() {
+        TablePointer stored = Json.read(
+                "{\"format\":1,\"table\":\"t\",\"version\":2,\"commit\":\"c\",\"state\":\"LIVE\"}".getBytes(UTF_8),
+                TablePointer.class);
+
+        assertThat(stored.isAbout("mirror:9000")).isTrue();
+        assertThat(FIRST.isAbout("mirror:9000")).isFalse();
+    }
 
     @Test
     void oneOfManyWritersMovesAPointer() {
@@ -26,7 +37,7 @@ final class TablePointersTest {
 
         List<TablePointer> winners = IntStream.range(0, 16)
                 .parallel()
-                .mapToObj(writer -> TablePointer.live("table", 2, "of " + writer))
+                .mapToObj(writer -> TablePointer.live("table", 2, "of " + writer, ""))
                 .filter(next -> slot.move(Optional.of(FIRST), next))
                 .toList();
 
@@ -35,7 +46,7 @@ final class TablePointersTest {
 
     @Test
     void onlyTheLastCommitCanBeTakenBack() {
-        var second = TablePointer.live("table", 2, "second");
+        var second = TablePointer.live("table", 2, "second", "");
         slot.move(Optional.empty(), FIRST);
         slot.move(Optional.of(FIRST), second);
 
@@ -74,6 +85,6 @@ final class TablePointersTest {
                     .build());
         }
 
-        assertThat(pointers.family()).isEqualTo("first");
+        assertThat(pointers.family()).isEqualTo("first", "");
     }
 }

@@ -64,12 +64,15 @@ public final class MendingAgent implements ClassFileTransformer {
             List.of("io/trino/orc/", "io/trino/plugin/iceberg/", "org/apache/iceberg/");
 
     private static final List<String> LAKE_CLASSES = List.of(
+            "CommitMends",
+            "ExpiryMends",
             "IcebergMends",
             "NamingMends",
             "OrcMends",
             "ReplacementMends",
             "SchemaMends",
             "ServiceMends",
+            "ShortFileMends",
             "TruncationMends");
 
     private static final String MEND = "Ldev/weft/sql/spi/Mend;";
