@@ -62,7 +62,7 @@ A creation commits only if the pointer has not moved since it began, so a commit
 - On three gateways, for 100 s and with two of them killed in turn, three writers added 207 rows, one a statement, while four others created and dropped tables. No row was lost or doubled, and pyiceberg read the same rows.
   After `weft recover` from a gateway that had missed a commit and a creation, both tables were whole and writable.
 - That run showed that a creation which lost a race left its files, which no later table may delete. It now deletes them itself.
-- A tester found that a search for orphans took a user's `X.parquet.bak`, since we looked for the mark anywhere in a path. The whole name must now fit. A copy under the same name, in another folder below `data`, still looks like the table's own.
+- A tester found that a search for orphans took a user's `X.parquet.bak`, since we looked for the mark anywhere in a path. The whole name must now fit. A copy under the same name, in another folder below `data`, [looked like the table's own](bugs/copy-of-a-file-passed-for-the-tables.md) too.
 - The tester also found that pyiceberg could not read a table after a `DELETE`, as with 19a2af73: it cannot decode `DELTA_LENGTH_BYTE_ARRAY` in the files that say which rows are deleted. That encoding is now off. We did not measure what it saved.
 - A table that was handed to a service was still read at Weft's last commit, which we had thought right since the pointer says so. The tester called it a stale answer, and it is now refused once the two differ. An overwritten version was also noticed only while it was the last.
 - We first doubted every commit that Amazon's client had sent to Glue more than once. But it repeats each ordinary conflict ten times, so every overtaken replacement ended in doubt.

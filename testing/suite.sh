@@ -12,7 +12,7 @@ logs=$build/test-logs
 # Each module is a part, and so is each package of the acceptance tests. A part runs its classes in one JVM and in the order of their
 # names, so the same classes share a cluster in the same order in every run. An acceptance test that is named here is a part by itself.
 # The parts that are named here start first, and are listed from the longest on. The others take under a minute.
-long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCatalogsTest AttachedSourcesTest ChangingModelsTest acceptance-lake acceptance-feed acceptance-models PromisesTest
+long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCatalogsTest AttachedSourcesTest StoreFaultsTest ChangingModelsTest acceptance-lake acceptance-feed acceptance-models PromisesTest
     cluster OperatorTest LoadTest GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-programs acceptance-security
     acceptance-analysts testing-simulation DurabilityTest acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest
     OtherPeoplesFilesTest acceptance-documents StuckWorkTest ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest
@@ -42,13 +42,17 @@ install_tools_for() {
         command -v npm >/dev/null || missing+=(npm)
     fi
     install_packages "${missing[@]}"
-    if grep -q 'S3Server' "$@" && [ ! -d "$root/testing/acceptance/src/test/s3proxy/target/dependency" ]; then
-        maven -q -f testing/acceptance/src/test/s3proxy org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
-    fi
+    if grep -q 'S3Server\|SharedLake' "$@"; then install_libraries testing/acceptance/src/test/s3proxy; fi
+    if grep -q 'SharedLake' "$@"; then install_libraries testing/faults/models; fi
     if grep -q 'build/python' "$@"; then install_python; fi
     if [ -n "$needs_npm" ]; then
         (cd "$root/testing/acceptance/src/test/node" && { npm ls >/dev/null 2>&1 || npm install --ignore-scripts --no-audit --no-fund; })
     fi
+}
+
+# Fetches the jars of a program that tests start, which a Maven project of its own names.
+install_libraries() {
+    [ -d "$root/$1/target/dependency" ] || maven -q -f "$1" org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
 }
 
 # Makes build/python from conda-forge. On a machine that has no installer for it, the tests of Python are skipped.

@@ -71,6 +71,12 @@ final class OtherWriter {
                     catalog.buildTable(TableIdentifier.of("main", words.get(1)), SCHEMA)
                             .withProperty("format-version", words.get(2))
                             .create();
+                case "rename-table" ->
+                    catalog.renameTable(
+                            TableIdentifier.of("main", words.get(1)), TableIdentifier.of("main", words.get(2)));
+                case "sample" ->
+                    new Sample(catalog, TableIdentifier.of("main", words.get(1)), FileFormat.fromString(words.get(2)))
+                            .write(words.get(3), words.subList(4, words.size()));
                 default ->
                     change(
                             catalog.loadTable(TableIdentifier.of("main", words.get(1))),
@@ -105,6 +111,17 @@ final class OtherWriter {
                         .expireOlderThan(Long.MAX_VALUE)
                         .retainLast(Integer.parseInt(first))
                         .commit();
+            case "tag" -> table.manageSnapshots().createTag(first, Long.parseLong(last)).commit();
+            case "add-again" -> {
+                var again = table.newAppend();
+                table.snapshot(Long.parseLong(first)).addedDataFiles(table.io()).forEach(again::appendFile);
+                again.commit();
+            }
+            case "print" -> {
+                try (var rows = IcebergGenerics.read(table).build()) {
+                    rows.forEach(row -> System.out.println(words.stream().map(row::getField).toList()));
+                }
+            }
             case "copy" -> copy(table, new File(first));
             default -> throw new IllegalArgumentException(verb);
         }

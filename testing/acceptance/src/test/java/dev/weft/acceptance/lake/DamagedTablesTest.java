@@ -1,0 +1,145 @@
+package dev.weft.acceptance.lake;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A file that lacks its end, or a listing that fails, gives an error and never other rows. */
+@ExtendWith(SharedLake.Provider.class)
+final class DamagedTablesTest {
+    private final SharedLake lake;
+
+    DamagedTablesTest(SharedLake lake) {
+        this.lake = lake;
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "list | max_by(manifest_list, committed_at) | snapshots",
+                "data | max(path) FILTER (WHERE content = 0) | manifests",
+                "deletions | max(path) FILTER (WHERE content = 1) | manifests",
+                "rows | max(file_path) FILTER (WHERE content = 0) | files",
+                "positions | max(file_path) FILTER (WHERE content = 1) | files"
+            })
+    void aFileOfAvroThatLacksItsEndIsRefused(String name, String choice, String part) throws IOException {
+        String table = "iceberg.main.short_" + name;
+        lake.on(
+                table,
+                "CREATE TABLE # WITH (format = 'AVRO') AS SELECT * FROM (VALUES 1, 2, 3) t (id)",
+                "DELETE FROM # WHERE id = 2");
+        lake.age(table);
+        Path file = lake.file(lake.sql().value("SELECT %s FROM %s".formatted(choice, SharedLake.part(table, part))));
+        String sound = Files.readString(file, ISO_8859_1);
+        String marker = sound.substring(sound.length() - 16);
+        int endOfHeader = sound.indexOf(marker) + marker.length();
+
+        for (int length : List.of(sound.length() - 20, endOfHeader + 1, endOfHeader)) {
+            Files.writeString(file, sound.substring(0, length), ISO_8859_1);
+            assertThatThrownBy(() -> lake.ids(table)).hasMessageContaining("lacks its end");
+            if (!part.equals("files")) {
+                assertThatThrownBy(() -> lake.on(table, "ALTER TABLE # EXECUTE remove_orphan_files"))
+                        .hasMessageContaining("lacks its end");
+            }
+            if (name.equals("list")) {
+                assertThatThrownBy(() -> lake.on(table, "INSERT INTO # VALUES 4"))
+                        .hasMessageContaining("lacks its end");
+            }
+        }
+        Files.writeString(file, sound, ISO_8859_1);
+        assertThat(lake.ids(table)).containsExactly(1, 3);
+    }
+
+    /** A block of no records is a count of zero, the length and the bytes of nothing when it is deflated, and the marker. */
+    @Test
+    void oneThatEndsWithAnEmptyBlockIsWhole() throws IOException {
+        String table = "iceberg.main.padded";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        Path list = lake.file(lake.sql().value("SELECT manifest_list FROM " + SharedLake.part(table, "snapshots")));
+        String sound = Files.readString(list, ISO_8859_1);
+        Files.writeString(list, sound + "\0\4\3\0" + sound.substring(sound.length() - 16), ISO_8859_1);
+
+        assertThat(lake.ids(table)).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "later, '\"format-version\":2', '\"format-version\":9'",
+        "typed, '\"int\"', '\"float16\"'",
+        "cut, '.{40}$', ''"
+    })
+    void aNewestVersionThatCannotBeParsedIsNotPassedOver(String name, String sound, String strange) throws IOException {
+        String table = "iceberg.main.illegible_" + name;
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        Path own = lake.file(lake.latestVersion(table));
+        Files.writeString(
+                own.resolveSibling("v2.metadata.json"), Files.readString(own).replaceFirst(sound, strange));
+
+        assertThatThrownBy(() -> lake.ids(table))
+                .hasMessageContainingAll("v2.metadata.json is damaged", "'v1.metadata.json'");
+    }
+
+    @Test
+    void aDamagedManifestOfParquetFailsOnlyItsOwnTable() throws IOException {
+        String table = "parquet.main.garbled";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        Files.writeString(lake.folderOf(table).resolve("_weft_files.json"), "{\"format\": 1, \"fi");
+
+        assertThat(lake.sql().column("SHOW TABLES FROM parquet.main")).contains("garbled");
+        assertThatThrownBy(() -> lake.ids(table)).hasMessageContaining("_weft_files.json is damaged");
+    }
+
+    @Test
+    void aFileOfParquetThatIsReplacedDuringAStatementFailsIt() throws IOException {
+        lake.on("parquet.main.other", "CREATE TABLE # AS SELECT 2 id");
+        lake.on("parquet.main.replaced", "CREATE TABLE # AS SELECT 1 id");
+        Path other = lake.file(lake.sql().value("SELECT \"$path\" FROM parquet.main.other"));
+        Path file = Files.setLastModifiedTime(
+                lake.file(lake.sql().value("SELECT \"$path\" FROM parquet.main.replaced")), FileTime.fromMillis(0));
+        lake.store().follow((request, server) -> {
+            if (request.line().endsWith(".parquet")) {
+                lake.heal();
+                Files.write(file, Files.readAllBytes(other));
+            }
+            return server.call();
+        });
+
+        assertThatThrownBy(() -> lake.ids("parquet.main.replaced")).hasMessageContaining("has been changed");
+    }
+
+    @Test
+    void aListingThatFailsDoesNotOpenTheInsideOfAnIcebergTable() {
+        lake.on("iceberg.main.enclosing", "CREATE TABLE # AS SELECT 1 id");
+        lake.store().fail(".*prefix=.*metadata.*");
+
+        assertThatThrownBy(() -> lake.sql()
+                        .execute(SharedLake.attachment(
+                                "inside",
+                                "parquet",
+                                "iceberg/enclosing",
+                                lake.store().endpoint())))
+                .hasMessageContaining("Cannot use");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Spark, _spark_metadata/0", "Hive, delta_0000002_0000002_0000/000000_0"})
+    void aFolderWhoseFilesDoNotAllCountIsRefusedByItsFormat(String format, String sign) throws IOException {
+        Path file = lake.file("parquet/of_" + format + "/" + sign);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, "v1");
+
+        assertThatThrownBy(() -> lake.ids("parquet.main.of_" + format))
+                .hasMessageContainingAll(" " + format + " ", "cannot be read as plain Parquet");
+    }
+}

@@ -1,0 +1,73 @@
+package dev.weft.acceptance.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Weft and Iceberg's own library, which Spark and Flink write with, agree on what each other's files hold. */
+@ExtendWith(SharedLake.Provider.class)
+final class OtherEnginesTest {
+    private final SharedLake lake;
+
+    OtherEnginesTest(SharedLake lake) {
+        this.lake = lake;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "orc"})
+    void theFieldsOfARowThatIsNullAreNull(String format) throws IOException {
+        lake.engine().tell("sample nested_%s %1$s nested".formatted(format));
+        String table = "served.main.nested_" + format;
+
+        assertThat(lake.ids(table + " WHERE place.lat IS NULL")).containsExactly(1);
+        assertThat(lake.ids(table + " WHERE place.lat IS DISTINCT FROM 47.5")).containsExactly(1);
+        lake.on(table, "DELETE FROM # WHERE place.lat IS NULL");
+        assertThat(lake.ids(table)).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cased, w", "cased_fields, pair.w"})
+    void aColumnThatOnceDifferedOnlyInCaseDoesNotShowTheOthersValues(String sample, String column) throws IOException {
+        lake.engine().tell("sample %s parquet %1$s".formatted(sample));
+
+        assertThatThrownBy(() -> lake.sql().run("SELECT %s FROM served.main.%s".formatted(column, sample)))
+                .hasMessageContaining("differ only in case");
+    }
+
+    @Test
+    void theirEarlyTimesInOrcAreReadRightly() throws IOException {
+        List<String> times = List.of(
+                "1500-01-01 00:00:00.000000",
+                "1960-01-01 00:00:00.000700",
+                "1960-01-01 00:00:00.001700",
+                "1969-12-31 23:59:59.000700",
+                "1970-01-01 00:00:00.000700");
+        lake.engine()
+                .tell("sample their_times orc times "
+                        + times.stream().map(time -> time.replace(' ', 'T')).collect(Collectors.joining(" ")));
+
+        assertThat(lake.sql().column("SELECT CAST(t AS varchar) FROM served.main.their_times ORDER BY t"))
+                .isEqualTo(times);
+    }
+
+    @Test
+    void oursAreReadRightlyOrRefused() throws IOException {
+        String table = "served.main.our_times";
+        lake.on(
+                table,
+                "CREATE TABLE # WITH (format = 'ORC') AS SELECT DATE '1500-01-01' d, TIMESTAMP '1400-01-01 00:00:00.001700' t");
+
+        assertThat(lake.engine().tell("print our_times d t"))
+                .containsExactly("[1500-01-01, 1400-01-01T00:00:00.001700]");
+        assertThatThrownBy(() -> lake.on(table, "INSERT INTO # (t) VALUES TIMESTAMP '1960-01-01 00:00:00.000700'"))
+                .hasMessageContaining("ORC cannot hold");
+    }
+}

@@ -1,0 +1,176 @@
+package dev.weft.acceptance.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.trino.spi.StandardErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another client of Iceberg's reference REST catalog acts before or during one of Weft's statements, and loses nothing by it. */
+@ExtendWith(SharedLake.Provider.class)
+final class ServedTablesTest {
+    private final SharedLake lake;
+
+    ServedTablesTest(SharedLake lake) {
+        this.lake = lake;
+    }
+
+    @Test
+    void anExpirySparesAFileThatWasDeletedAndAddedAgain() throws IOException {
+        String table = "served.main.readded";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id", "INSERT INTO # VALUES 2", "DELETE FROM #");
+        lake.engine().tell("add-again readded " + lake.snapshots(table).getFirst());
+        lake.age(table);
+        lake.on(table, "ALTER TABLE # EXECUTE expire_snapshots");
+
+        assertThat(lake.ids(table)).containsExactly(1);
+        assertThat(SharedLake.filesIn(lake.folderOf(table).resolve("data"))).hasSize(1);
+    }
+
+    @Test
+    void anExpiryDoesNotUndoARollbackThatOvertakesIt() throws IOException {
+        String table = "served.main.rolled_back";
+        Object first = createWithOldRow(table);
+        lake.service()
+                .before(
+                        "remove-snapshots",
+                        () -> lake.on(table, "ALTER TABLE # EXECUTE rollback_to_snapshot(%s)".formatted(first)));
+        lake.on(table, "ALTER TABLE # EXECUTE expire_snapshots");
+
+        assertThat(lake.ids(table)).containsExactly(1);
+        assertThat(lake.snapshots(table)).containsExactly(first);
+    }
+
+    @Test
+    void anExpiryThatTakesANewTagWithItSaysSoAndKeepsItsFiles() throws IOException, InterruptedException {
+        String table = "served.main.tagged";
+        Object first = createWithOldRow(table);
+        lake.service().before("remove-snapshots", () -> lake.engine().tell("tag tagged audit " + first));
+        Throwable failure = catchThrowable(() -> lake.on(table, "ALTER TABLE # EXECUTE expire_snapshots"));
+
+        assertThat(failure).hasMessageContaining("audit is in s3://");
+        lake.engine()
+                .register("audited", String.valueOf(failure.getMessage()).replaceFirst(".* is in (\\S*json).*", "$1"));
+        assertThat(lake.ids("served.main.audited FOR VERSION AS OF 'audit'")).containsExactly(1);
+    }
+
+    @Test
+    void anExpirySparesTheFilesOfASecondNameOfItsTable() throws IOException, InterruptedException {
+        String table = "served.main.doubled";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        lake.engine().register("second", lake.latestVersion(table));
+        lake.on(table, "DELETE FROM #");
+        lake.age(table);
+        lake.on(table, "ALTER TABLE # EXECUTE expire_snapshots");
+
+        assertThat(lake.ids("served.main.second")).containsExactly(1);
+    }
+
+    @Test
+    void aColumnStaysIfRowsAreDeletedByItWhileItsDropIsOnItsWay() throws IOException {
+        lake.engine().tell("create keyed 2");
+        lake.engine().tell("append keyed 0 3");
+        lake.service().before("add-schema", () -> lake.engine().tell("delete-like keyed id 1"));
+
+        assertIsConflict(catchThrowable(() -> lake.sql().execute("ALTER TABLE served.main.keyed DROP COLUMN id")));
+        assertThat(lake.ids("served.main.keyed")).containsExactly(0, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"served", "iceberg"})
+    void aLostRaceIsAConflictThatChangedNothing(String catalog) {
+        String table = catalog + ".main.raced";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        lake.store().before("manifest_entry", () -> lake.on(table, "UPDATE # SET id = 2"));
+
+        assertIsConflict(catchThrowable(() -> lake.on(table, "UPDATE # SET id = 3")));
+        assertThat(lake.ids(table)).containsExactly(2);
+    }
+
+    @Test
+    void aDeletionOfWholeFilesReportsItsOwnCount() {
+        String table = "served.main.counted";
+        lake.on(table, "CREATE TABLE # WITH (partitioning = ARRAY['id']) AS SELECT * FROM (VALUES 1, 2, 2) t (id)");
+        lake.service().follow((request, service) -> {
+            String answer = service.call();
+            if (request.body().contains("add-snapshot")) {
+                lake.heal();
+                lake.on(table, "DELETE FROM # WHERE id = 2");
+            }
+            return answer;
+        });
+
+        assertThat(lake.sql().execute("DELETE FROM %s WHERE id = 1".formatted(table)))
+                .isOne();
+        assertThat(lake.ids(table)).isEmpty();
+    }
+
+    @Test
+    void aDropSparesATableThatIsRenamedBeforeItAndAgainDuringItsSearch() {
+        lake.on("served.main.moving", "CREATE TABLE # AS SELECT 1 id");
+        lake.service().follow((request, service) -> {
+            if (request.line().startsWith("DELETE")) {
+                lake.engine().tell("rename-table moving moved");
+                lake.engine().tell("create moving 2");
+            }
+            String answer = service.call();
+            if (request.line().matches(".*/main/tables(\\?.*)?")) {
+                lake.heal();
+                lake.engine().tell("rename-table moved settled");
+            }
+            return answer;
+        });
+        lake.on("served.main.moving", "DROP TABLE #");
+
+        assertThat(lake.ids("served.main.settled")).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"served", "iceberg"})
+    void aTableWhoseFilesAreSharedLosesNone(String catalog) throws IOException, InterruptedException {
+        String table = catalog + ".main.shared";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        Path version = lake.file(lake.latestVersion(table));
+        String shared = Files.readString(version)
+                .replace("\"properties\":{\"write", "\"properties\":{\"gc.enabled\":\"false\",\"write");
+        Files.writeString(version, shared);
+        String branch = "s3://lake/%s-branch.metadata.json".formatted(catalog);
+        Files.writeString(lake.file(branch), shared);
+        List<Throwable> refusals = Stream.of("expire_snapshots", "remove_orphan_files")
+                .map(procedure -> catchThrowable(() -> lake.on(table, "ALTER TABLE # EXECUTE " + procedure)))
+                .toList();
+        lake.on(table, "DROP TABLE #");
+
+        lake.engine().register("branch_" + catalog, branch);
+        assertThat(lake.ids("served.main.branch_" + catalog)).containsExactly(1);
+        assertThat(refusals).allSatisfy(refusal -> assertThat(refusal).hasMessageContaining("gc.enabled = false"));
+    }
+
+    /** Returns the first snapshot, which alone has the row 1, and is old enough to expire. */
+    private Object createWithOldRow(String table) throws IOException {
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id", "DELETE FROM #", "INSERT INTO # VALUES 2");
+        lake.age(table);
+        return lake.snapshots(table).getFirst();
+    }
+
+    private static void assertIsConflict(Throwable failure) {
+        assertThat(failure)
+                .hasMessageContaining("Nothing was changed")
+                .cause()
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        cause -> assertThat(cause.getErrorCode())
+                                .isEqualTo(StandardErrorCode.TRANSACTION_CONFLICT
+                                        .toErrorCode()
+                                        .getCode()));
+    }
+}
