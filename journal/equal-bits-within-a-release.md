@@ -25,5 +25,5 @@ whose own side is not that of the first. The stored `exactHashes` stays, as the 
 | Where | Why it stays |
 |---|---|
 | The constructor of `ModelOptions` | It gives a meaning to fields that stored options lack. Those are copied into every recipe and job, so a step of the migration would be far longer than its few lines |
-| `ContentAge.ofInputs` and `withModelsDated` | They date a model whose rights hold no date, and that decides who may see its inputs |
+| `ContentAge.ofInputs` and `withModelsDated` | They date a model whose rights hold no date, by which the migration decides who may see its inputs |
 | `Tags.of` and the constructor of `VersionEdit` | A model from before tags has no record of them, and its latest version counts as published. This could be a step of the migration, and is not yet |

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.io.backup.BrokenRestore;
 import dev.weft.sql.tables.access.ProvenanceMigration;
 import dev.weft.sql.tables.catalog.SchemaRepair;
+import dev.weft.sql.trino.internal.NamesInQueries;
 import dev.weft.training.job.records.PublishingMigration;
 import dev.weft.training.job.records.UpgradedJobs;
 import dev.weft.training.version.DefinitionMigration;
@@ -19,7 +20,10 @@ final class Upgrade {
     static final Migration MIGRATION = new Migration(List.of(
             Migration.toFormat(3, BrokenRestore::discard),
             Migration.toFormat(3, SchemaRepair::mendNext),
-            Migration.toFormat(3, ProvenanceMigration::recordNext),
+            // It reads the jobs that the upgrade will end.
+            Migration.toFormat(
+                    4,
+                    new ProvenanceMigration(query -> NamesInQueries.of(query.sql(), query.catalog(), query.schema()))),
             Migration.toFormat(3, PublishingMigration::noteNextWithheld),
             Migration.toFormat(3, PublishingMigration::forgetNextBestLosses),
             // Every upgrade makes this step.

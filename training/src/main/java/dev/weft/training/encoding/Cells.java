@@ -24,7 +24,7 @@ public interface Cells {
     /** The length of a vector. */
     int length(int row);
 
-    /** The {@link RowMemory} that it takes to work on any value, NULL included. */
+    /** The {@link EncodingMemory} that it takes to work on any value, NULL included. */
     default long heapBytes(int row) {
         return 0;
     }

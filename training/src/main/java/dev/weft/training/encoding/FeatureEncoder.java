@@ -93,7 +93,7 @@ public final class FeatureEncoder {
         return KeyEncoder.rowsToEncodeAtOnce(embeddedBags(rowPage), rows);
     }
 
-    /** The {@link RowMemory} that it takes to encode some rows. Their keys are held together, and all else a value at a time. */
+    /** The {@link EncodingMemory} that it takes to encode some rows. Their keys are held together, and all else a value at a time. */
     public long heapBytes(RowPage rowPage, int[] rows) {
         long longest = 0;
         for (int column : columnsOfTexts) {

@@ -60,7 +60,7 @@ public final class KeyEncoder {
         return rows.length;
     }
 
-    /** The {@link RowMemory} that it takes to hold the keys that some rows have in these bags. */
+    /** The {@link EncodingMemory} that it takes to hold the keys that some rows have in these bags. */
     public static long heapBytes(List<Cells> bags, int[] rows) {
         return bags.stream()
                 .flatMapToLong(bag -> Arrays.stream(rows).mapToLong(bag::heapBytes))

@@ -69,7 +69,7 @@ public record StoredRows(RowPage page, long[] copies) {
         public long heapBytes(int row) {
             return isNull(row)
                     ? 0
-                    : RowMemory.bytesFor(0, values.get(row).termIds.size());
+                    : EncodingMemory.bytesFor(0, values.get(row).termIds.size());
         }
 
         @Override
@@ -80,7 +80,7 @@ public record StoredRows(RowPage page, long[] copies) {
 
     /** One row, without the number of its copies. Terms are sorted, since equal maps can have their entries in any order. */
     public static byte[] write(List<SourceColumn> columns, RowPage page, int row) {
-        try (var _ = RowMemory.reserve(RowMemory.ofRow(page.columns(), row))) {
+        try (var _ = EncodingMemory.reserve(EncodingMemory.ofRow(page.columns(), row))) {
             ByteArrayDataOutput out = ByteStreams.newDataOutput();
             for (int position = 0; position < columns.size(); position++) {
                 Cells cells = page.column(position);

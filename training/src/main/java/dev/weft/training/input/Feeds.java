@@ -6,7 +6,6 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.util.function.LongFunction;
 
@@ -32,8 +31,6 @@ public interface Feeds {
     default FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
         return source;
     }
-
-    Reading readingOf(FrozenQuery source);
 
     /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
     Fitted fit(FrozenQuery source, EncodingOptions options);

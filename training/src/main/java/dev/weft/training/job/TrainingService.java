@@ -178,7 +178,7 @@ public final class TrainingService implements AutoCloseable {
                                                         snapshot,
                                                         kind.apply(Jobs.draft(snapshot, model, trainRequest, source))),
                                                 model,
-                                                List.of(feeds.readingOf(source))))
+                                                source.readings()))
                                         .build());
         return alreadyOrdered(decidedAt, model, trainRequest)
                 .orElseGet(() -> new Accepted(kind.apply(Jobs.draft(decidedAt, model, trainRequest, source))));

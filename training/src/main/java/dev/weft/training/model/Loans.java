@@ -4,7 +4,7 @@ import dev.weft.executor.NodeMemory;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 
-/** Borrows memory outside the heap for a user's request, or tells the user why there is none. */
+/** Borrows memory for a user's request, or tells the user why there is none. */
 public final class Loans {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 

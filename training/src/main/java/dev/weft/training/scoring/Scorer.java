@@ -12,9 +12,9 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.model.Loans;
@@ -218,7 +218,7 @@ public final class Scorer {
         boolean ofLogits = rows.length > 0 && predictsLogits();
         if (rows.length > chunkRows && encoder.rowsToEncodeAtOnce(rowPage, rows) == rows.length) {
             for (Operator.Lookup lookup : forward(chunkRows).lookups()) {
-                try (var _ = RowMemory.reserve(encoder.heapBytes(rowPage, rows))) {
+                try (var _ = EncodingMemory.reserve(encoder.heapBytes(rowPage, rows))) {
                     weights.vectors()
                             .prefetch(
                                     lookup.slot(),
@@ -279,7 +279,7 @@ public final class Scorer {
             // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
             ForwardPass pass = forward(Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1)));
             var examples = new EncodedRows(all.encoder(), all.page(), Arrays.copyOf(next, chunk.length()));
-            try (var _ = RowMemory.reserve(all.encoder().heapBytes(all.page(), examples.rows()))) {
+            try (var _ = EncodingMemory.reserve(all.encoder().heapBytes(all.page(), examples.rows()))) {
                 run(pass, examples, workspace, result -> report(result, ofLogits, chunk, predictions));
             }
             first = chunk.to();
@@ -295,7 +295,7 @@ public final class Scorer {
             int[] next = IntStream.range(first, Math.min(rowPage.size(), first + chunkRows))
                     .toArray();
             int[] rows = Arrays.copyOf(next, encoder.rowsToEncodeAtOnce(rowPage, next));
-            try (var _ = RowMemory.reserve(encoder.heapBytes(rowPage, rows))) {
+            try (var _ = EncodingMemory.reserve(encoder.heapBytes(rowPage, rows))) {
                 slots.forEach((input, slot) -> counts.merge(
                         encoding.keyNames().get(input),
                         weights.vectors()

@@ -1,10 +1,13 @@
 package dev.weft.training.source;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSet;
 import dev.weft.cluster.base.DataFormat;
 import dev.weft.store.FileRef;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
  * @param format the {@link DataFormat} of the release that froze it, or 0 if that was before 3. Another release may find other rows,
  *     or feed them in another order
  * @param attached present if it reads attached catalogs
+ * @param readings for the provenance of the model that it feeds
  */
 public record FrozenQuery(
         SourceQuery query,
@@ -26,7 +30,8 @@ public record FrozenQuery(
         List<String> tables,
         long timeMillis,
         int format,
-        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Attached> attached) {
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Attached> attached,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Reading> readings) {
     /**
      * What the SQL layer knows of a query's attached tables. That can be a list of a million files, so it goes into a file before the query is recorded.
      *
@@ -41,17 +46,18 @@ public record FrozenQuery(
     private static final Pattern FILE_LIST = Pattern.compile(",(\\\\?)\"roots\\1\":\\[[^\\]]*]");
 
     public FrozenQuery(SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
-        this(query, snapshot, files, tables, timeMillis, DataFormat.CURRENT, Optional.empty());
+        this(query, snapshot, files, tables, timeMillis, DataFormat.CURRENT, Optional.empty(), Set.of());
     }
 
     public FrozenQuery {
         files = List.copyOf(files);
         tables = List.copyOf(tables);
+        readings = ImmutableSet.copyOf(Objects.requireNonNullElse(readings, Set.of()));
     }
 
     /** Another query of the same tables, at the same moment. */
     public FrozenQuery running(SourceQuery other) {
-        return new FrozenQuery(other, snapshot, files, tables, timeMillis, format, attached);
+        return new FrozenQuery(other, snapshot, files, tables, timeMillis, format, attached, readings);
     }
 
     /** The same query, with what is known of its attached tables in a file. */
@@ -63,7 +69,8 @@ public record FrozenQuery(
                 tables,
                 timeMillis,
                 format,
-                Optional.of(new Attached("", Optional.of(file))));
+                Optional.of(new Attached("", Optional.of(file))),
+                readings);
     }
 
     /** Whether the tables of both hold the same rows, though their files may have been merged in between. */
@@ -77,7 +84,7 @@ public record FrozenQuery(
 
     /** The same query, which keeps only some of its files alive, since the others are lost. */
     public FrozenQuery keepingOnly(List<String> whole) {
-        return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format, attached);
+        return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format, attached, readings);
     }
 
     /** Whether what was trained on it can be done again, since equal bits are promised only within a release. */

@@ -1,28 +1,51 @@
 package dev.weft.training.source;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * The tables and views that one query read, in a form that finds them again after a rename, and does not show their names.
+ * One way in which a query has read a table or a view. A table that it reads both directly and through a view has two.
  *
- * @param tables their ids
- * @param catalogs digests of the names of the attached catalogs that it read
+ * @param table its quoted name within an attached catalog. The source then has the lineage of the catalog and the edition of the table
+ * @param through the views around it
  */
-public record Reading(
-        Set<String> tables,
-        Set<View> views,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> catalogs) {
-    /** A view has no id. It is known by its name, which outlasts replacing it, or else by its definition. Both are digests. */
-    public record View(String name, String definition) {}
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public record Reading(SourceId source, Optional<String> table, Set<View> through) {
+    /** @param lentAs a digest of the view's name, if it ran with the rights of another than the query's user */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public record View(SourceId id, Optional<String> lentAs) {
+        public View {
+            Objects.requireNonNull(id);
+        }
+    }
 
-    public static final Reading NOTHING = new Reading(Set.of(), Set.of(), Set.of());
+    /** Of rows to which nobody but the query's user can show a right. */
+    public static final Reading UNIDENTIFIED = of(SourceId.NOTHING, Set.of());
 
     public Reading {
-        tables = ImmutableSet.copyOf(tables);
-        views = ImmutableSet.copyOf(views);
-        catalogs = ImmutableSet.copyOf(Objects.requireNonNullElse(catalogs, Set.of()));
+        Objects.requireNonNull(source);
+        through = ImmutableSet.copyOf(Objects.requireNonNullElse(through, Set.of()));
+    }
+
+    public static Reading of(SourceId source, Set<View> through) {
+        return new Reading(source, Optional.empty(), through);
+    }
+
+    public Set<SourceId> views() {
+        return through.stream().map(View::id).collect(toImmutableSet());
+    }
+
+    public Reading inUnknownEditions() {
+        return new Reading(
+                source.inUnknownEdition(),
+                table,
+                through.stream()
+                        .map(view -> new View(view.id.inUnknownEdition(), view.lentAs))
+                        .collect(toImmutableSet()));
     }
 }

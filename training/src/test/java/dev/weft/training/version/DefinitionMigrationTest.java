@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,8 +38,8 @@ final class DefinitionMigrationTest {
                 ModelDefinition.of(Map.of("learning_rate", 2.0), QUERY, Optional.of(program)),
                 new Model.Inputs(ENCODING, 1, 1, 10, 0));
         Model now = then.withDefinition(then.definition().altered(Map.of("learning_rate", 5.0)));
-        var recipe =
-                new TrainingRecipe(-1, then, new FrozenQuery(QUERY, "", List.of(), List.of(), 0, 0, Optional.empty()));
+        var recipe = new TrainingRecipe(
+                -1, then, new FrozenQuery(QUERY, "", List.of(), List.of(), 0, 0, Optional.empty(), Set.of()));
         Transaction stored = Models.put(Transaction.on(Snapshot.EMPTY), now)
                 .put(Versions.recipeKey(now, recipe), recipe)
                 .build();

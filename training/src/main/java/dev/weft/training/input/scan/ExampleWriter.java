@@ -4,10 +4,10 @@ import dev.weft.training.encoding.BagCounter;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.CrossEncoder;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.KeyEncoder;
-import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
@@ -98,7 +98,7 @@ final class ExampleWriter {
 
     private static FieldWriter reserving(FieldWriter writer) {
         return (cells, row, out) -> {
-            try (var _ = RowMemory.reserve(cells.heapBytes(row))) {
+            try (var _ = EncodingMemory.reserve(cells.heapBytes(row))) {
                 writer.write(cells, row, out);
             }
         };

@@ -5,7 +5,6 @@ import dev.weft.store.Lease;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +17,6 @@ public interface SourceEngine {
     default FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
         return source;
     }
-
-    Reading readingOf(FrozenQuery source);
 
     List<SourceColumn> columns(FrozenQuery source);
 

@@ -25,7 +25,6 @@ import dev.weft.training.input.scan.SourceScanner;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,11 +67,6 @@ public final class ClusterFeeds implements Feeds {
 
     public SourceScanner scanner() {
         return scanner;
-    }
-
-    @Override
-    public Reading readingOf(FrozenQuery source) {
-        return sourceEngine.readingOf(source);
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -162,7 +163,7 @@ final class ClusterFeedsTest {
     @Test
     void theBatchesOfAnOlderReleaseAreNotListed() {
         start(7, row -> row);
-        var older = new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, 0, Optional.empty());
+        var older = new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, 0, Optional.empty(), Set.of());
         assertThatThrownBy(
                         () -> cluster.feeds.getFirst().ids(new FeedSpec(older, spec.encoding(), spec.seed(), BATCH), 1))
                 .isInstanceOf(FeedException.class)

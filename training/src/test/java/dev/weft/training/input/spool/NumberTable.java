@@ -10,7 +10,6 @@ import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,11 +78,6 @@ final class NumberTable implements SourceEngine {
         int[] numbers = new int[rows];
         Arrays.setAll(numbers, row -> seen.merge(values.applyAsInt(row), 1, Integer::sum) - 1);
         return numbers;
-    }
-
-    @Override
-    public Reading readingOf(FrozenQuery source) {
-        return Reading.NOTHING;
     }
 
     @Override

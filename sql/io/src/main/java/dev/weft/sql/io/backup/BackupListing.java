@@ -50,7 +50,7 @@ public record BackupListing(
     static BackupListing of(String cluster, Store store, Snapshot snapshot, Instant now) {
         List<Put> records = TableHistory.backedUp(store, snapshot).stream()
                 .filter(entry -> !isOfTheCluster(entry.key()))
-                .map(entry -> ContentAge.backedUp(snapshot, entry))
+                .map(entry -> new Put(entry.key(), entry.json(), entry.roots()))
                 .toList();
         Map<Integer, Integer> copies = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
                 .collect(Collectors.toMap(CopyGroup::id, CopyGroup::copies));

@@ -2,10 +2,8 @@ package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
-import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
@@ -17,8 +15,6 @@ import dev.weft.training.version.Versions;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -29,9 +25,6 @@ import java.util.stream.Stream;
  * @param newKey of its record in this cluster, which must be free
  */
 public record RestoredPart(String key, String newKey) implements RestoreRules.Place {
-    /** Earlier than any revision, even those that a restore has shifted below zero. */
-    private static final long BEFORE_ALL = Long.MIN_VALUE / 2;
-
     public static RestoredPart table(SchemaTableName name, SchemaTableName newName) {
         return new RestoredPart(Tables.key(name), Tables.key(newName));
     }
@@ -95,44 +88,6 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
 
     private Model renamed(Model model) {
         return new Model(nameOf(newKey), model.id(), model.createdAt(), model.definition(), model.inputs());
-    }
-
-    /**
-     * Keeps no grant, since some may have been revoked after the backup. A model of another cluster has read none of this
-     * one's tables, so no right to those may show what it remembers.
-     *
-     * @param ownRevision of the backup, if it is this cluster's
-     */
-    static List<Put> withNewRights(List<Put> records, Snapshot now, OptionalLong ownRevision) {
-        return records.stream()
-                .map(record -> Rights.objectOf(record.key())
-                        .map(object -> {
-                            Rights old = Json.read(record.json(), Rights.class);
-                            Optional<Long> fittedAt = Optional.of(
-                                            ownRevision.isPresent()
-                                                    ? old.contentSince().orElse(old.since())
-                                                    : BEFORE_ALL)
-                                    .filter(_ -> isModel(object));
-                            return new Rights(
-                                            old.format(),
-                                            old.owner().filter(owner -> isSameUser(owner, now, ownRevision)),
-                                            now.revision(),
-                                            Map.of(),
-                                            fittedAt)
-                                    .asRecord(record.key());
-                        })
-                        .orElse(record))
-                .toList();
-    }
-
-    /** A later user of the owner's name, or one of another cluster, has no claim. */
-    private static boolean isSameUser(String owner, Snapshot now, OptionalLong ownRevision) {
-        String user = Accounts.userOf(owner);
-        return ownRevision.isPresent()
-                && !Accounts.isFormerUser(now, user)
-                && Accounts.find(now, user)
-                        .filter(account -> account.since() > ownRevision.getAsLong())
-                        .isEmpty();
     }
 
     @Override

@@ -65,8 +65,7 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
                 files,
                 part,
                 part.key(),
-                renamed -> RestoredPart.withNewRights(
-                        renamed.records(), cluster.catalog().snapshot(), ownRevision));
+                renamed -> new RestoredRights(cluster.catalog().snapshot(), ownRevision).appliedTo(renamed.records()));
         return "Restored %s from the backup of %s (files: %d, of %s). Its grants were not restored."
                 .formatted(part.describe(), backup.time(), files.size(), SavedBackup.readable(files.bytes()));
     }

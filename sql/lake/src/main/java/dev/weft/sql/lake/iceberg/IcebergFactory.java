@@ -188,7 +188,9 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            return PinnedSnapshots.over(KeptForOthers.explained(service.guard(base.getMetadata(session, transaction))));
+            return PinnedSnapshots.over(
+                    KeptForOthers.explained(service.guard(base.getMetadata(session, transaction))),
+                    service::currentVersion);
         }
 
         @Override
@@ -218,8 +220,10 @@ public final class IcebergFactory implements ConnectorFactory {
 
         @Override
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-            return PinnedSnapshots.over(Objects.requireNonNull(open.get(transaction), "The statement has ended")
-                    .guard(base.getMetadata(session, transaction)));
+            return PinnedSnapshots.over(
+                    Objects.requireNonNull(open.get(transaction), "The statement has ended")
+                            .guard(base.getMetadata(session, transaction)),
+                    (_, name) -> tables.currentVersion(name));
         }
 
         @Override

@@ -8,9 +8,13 @@ import io.trino.filesystem.Location;
 import io.trino.metastore.Table;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.connector.TableNotFoundException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 
 /** Finds each Iceberg table in a folder, and the version at which it is read. */
 final class IcebergMetastore extends FolderMetastore {
@@ -77,6 +81,13 @@ final class IcebergMetastore extends FolderMetastore {
     @Override
     protected boolean holdsTable(Location location) {
         return FolderTable.at(folder, location, pointers).exists();
+    }
+
+    TableMetadata currentVersion(SchemaTableName name) {
+        Table table =
+                getTable(name.getSchemaName(), name.getTableName()).orElseThrow(() -> new TableNotFoundException(name));
+        return TableMetadataParser.read(
+                Deletions.io(folder.files()), table.getParameters().get("metadata_location"));
     }
 
     /** A service gives the whole path of the file. */

@@ -1,5 +1,6 @@
 package dev.weft.sql.lake.iceberg;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.weft.sql.spi.Overlay;
 import dev.weft.sql.spi.query.AttachedPins;
@@ -21,10 +22,13 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a model's query each table at its pinned snapshot, and with the columns that it had then. */
-record PinnedSnapshots(ConnectorMetadata present) implements ConnectorMetadata {
+record PinnedSnapshots(ConnectorMetadata present, BiFunction<ConnectorSession, SchemaTableName, TableMetadata> versions)
+        implements ConnectorMetadata {
     /**
      * A table at one moment. The snapshot's own schema will not do, since columns change without a new snapshot.
      *
@@ -38,8 +42,10 @@ record PinnedSnapshots(ConnectorMetadata present) implements ConnectorMetadata {
         }
     }
 
-    static ConnectorMetadata over(ConnectorMetadata present) {
-        return Overlay.of(ConnectorMetadata.class, present, new PinnedSnapshots(present));
+    /** @param versions gives a table's current one */
+    static ConnectorMetadata over(
+            ConnectorMetadata present, BiFunction<ConnectorSession, SchemaTableName, TableMetadata> versions) {
+        return Overlay.of(ConnectorMetadata.class, present, new PinnedSnapshots(present, versions));
     }
 
     @Override
@@ -64,6 +70,8 @@ record PinnedSnapshots(ConnectorMetadata present) implements ConnectorMetadata {
         if (pin.snapshot().isPresent() && !hasSnapshot(session, name, pin.version())) {
             throw pins.broken(name, "its snapshot %d has expired, or the table was replaced".formatted(pin.version()));
         }
+        pins.identify(
+                name, () -> Strings.nullToEmpty(versions.apply(session, name).uuid()));
         return at(pin, latest);
     }
 

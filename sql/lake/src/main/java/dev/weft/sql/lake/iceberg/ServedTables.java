@@ -178,7 +178,7 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         return TableCensus.take(() -> ListedTable.all(() -> catalogs.get().create(session.getIdentity()), session));
     }
 
-    private TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
+    TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
         try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
             return catalogs.get()
                     .create(session.getIdentity())

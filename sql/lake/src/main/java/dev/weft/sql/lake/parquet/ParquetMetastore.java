@@ -94,6 +94,10 @@ final class ParquetMetastore extends FolderMetastore {
             return PinnedFolder.of(
                     folder, files, files.isEmpty() ? List.of() : storedColumns(new TableListing(location, files)));
         });
+        pinned.files().stream()
+                .findFirst()
+                .flatMap(file -> TableFiles.writeOf(file.path()))
+                .ifPresent(write -> pins.identify(name, () -> write));
         listings.fix(location, () -> pinned.listing(folder, location, name, pins));
         return pinned;
     }

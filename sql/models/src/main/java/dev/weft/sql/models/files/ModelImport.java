@@ -9,9 +9,10 @@ import com.google.common.primitives.Longs;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.language.Operator;
 import dev.weft.language.Step;
-import dev.weft.sql.tables.access.Readings;
+import dev.weft.sql.tables.access.ProvenanceMigration;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
@@ -55,8 +56,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         Safetensors head = Safetensors.read(file, memory::addOnHeap);
         requireFitForVersion0(before, head);
         FrozenQuery source = feeds.freeze(before.definition().trainingSource(), pin.snapshot());
-        List<Reading> readings = new ArrayList<>(readingsIn(head));
-        readings.add(Readings.of(source));
+        List<Reading> readings = new ArrayList<>(readingsIn(head, pin.snapshot(), before));
+        readings.addAll(source.readings());
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();
             FrozenQuery lasting = feeds.lasting(source, before.definition().source(), lease);
@@ -117,16 +118,14 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
     }
 
     /** What fed the model that the file was exported from. */
-    private static Set<Reading> readingsIn(Safetensors head) throws IOException {
+    private static Set<Reading> readingsIn(Safetensors head, Snapshot snapshot, Model model) throws IOException {
         String json = head.metadata().get(ModelExport.PROVENANCE_KEY);
         if (json == null) {
             return Set.of();
         }
         try (JsonParser tokens = Json.MAPPER.createParser(json)) {
             Safetensors.requireFewTokens(tokens, ENCODING_TOKENS_MAX);
-            return Optional.ofNullable(Json.MAPPER.readValue(json, Provenance.class))
-                    .map(Provenance::readings)
-                    .orElse(Set.of());
+            return ProvenanceMigration.ofExport(Json.MAPPER.readTree(json), snapshot, model);
         } catch (JsonProcessingException _) {
             throw invalid("The file's %s is damaged", ModelExport.PROVENANCE_KEY);
         }

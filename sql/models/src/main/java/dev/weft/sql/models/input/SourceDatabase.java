@@ -2,7 +2,6 @@ package dev.weft.sql.models.input;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
-import dev.weft.sql.tables.access.Readings;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.SourceColumn;
@@ -10,7 +9,6 @@ import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +36,6 @@ final class SourceDatabase implements SourceEngine {
 
     Optional<ScanStep> runningStep(String id) {
         return scans.runningStep(id);
-    }
-
-    @Override
-    public Reading readingOf(FrozenQuery source) {
-        return Readings.of(source);
     }
 
     @Override

@@ -5,6 +5,8 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.tables.access.Readings;
+import dev.weft.sql.tables.audit.InnerReads;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -24,6 +26,8 @@ final class SourceFreezer {
         // A table that is read as of some time is pinned under that time, which must be the one that is recorded.
         Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         InternalQueries.Description description = queries.describe(query, snapshot, now);
+        InnerReads.noteForCommand(
+                description.uses().stream().map(use -> use.name().toString()).toList());
         FrozenTables frozen = description.frozen();
         for (InternalQueries.FunctionUse function : description.functions()) {
             if (!function.deterministic()) {
@@ -56,6 +60,7 @@ final class SourceFreezer {
                 tables,
                 now.toEpochMilli(),
                 DataFormat.CURRENT,
-                attached);
+                attached,
+                Readings.of(description, snapshot, query.user()));
     }
 }

@@ -15,6 +15,7 @@ import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.TableGuard;
+import dev.weft.sql.tables.audit.InnerReads;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.input.spool.ClusterFeeds;
@@ -90,6 +91,7 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
                             || access.permissions(session.getUser(), StatementScope.of(transaction))
                                     .mayReadAgain(recipe.source()),
                     "read the source of batch %d of model %s".formatted(iteration, model.name()));
+            InnerReads.note(session.getQueryId(), recipe.source().tables());
             Type idType = types.apply(feeds.idColumn(recipe.source(), id).type());
             return TableFunctionAnalysis.builder()
                     .returnedType(Descriptor.descriptor(List.of("position", "id"), List.of(BIGINT, idType)))

@@ -11,7 +11,7 @@ import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.TwoStepHandle;
 import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.sql.tables.access.TableGuard;
-import dev.weft.training.encoding.RowMemory;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.drift.Drift;
 import dev.weft.training.encoding.drift.DriftMeter;
 import dev.weft.training.encoding.drift.DriftSums;
@@ -97,7 +97,7 @@ public final class DriftFunction extends ScoringFunction<DriftFunction.Handle> {
                         .plus(partials);
             } else {
                 var rows = input.rows(page);
-                try (var _ = RowMemory.reserve(RowMemory.ofLongest(rows.columns(), rows.size()))) {
+                try (var _ = EncodingMemory.reserve(EncodingMemory.ofLongest(rows.columns(), rows.size()))) {
                     meter.get().add(rows);
                 }
             }

@@ -24,10 +24,10 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.tensor.Matrix;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.KeyEncoder;
-import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorers;
@@ -209,7 +209,7 @@ public final class EmbeddingsFunction extends TableFunction<EmbeddingsFunction.H
             int[] taken = IntStream.range(0, rows).toArray();
             BlockBuilder embeddings = VECTOR.createBlockBuilder(null, rows);
             BlockBuilder passThrough = BIGINT.createFixedSizeBlockBuilder(rows);
-            try (var _ = RowMemory.reserve(KeyEncoder.heapBytes(bags, taken));
+            try (var _ = EncodingMemory.reserve(KeyEncoder.heapBytes(bags, taken));
                     Arena arena = Arena.ofConfined()) {
                 Matrix found = Matrix.allocate(arena, rows, request.width());
                 vectors.lookUp(request.slot(), new KeyEncoder(request.feature()).encode(cells, taken, rows), found);

@@ -4,11 +4,11 @@ import dev.weft.cluster.base.Json;
 import dev.weft.language.Step;
 import dev.weft.sql.spi.function.RowWiseHandle;
 import dev.weft.sql.spi.function.TwoStepHandle;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounter;
 import dev.weft.training.encoding.RowCounts;
-import dev.weft.training.encoding.RowMemory;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.model.ModelException;
@@ -132,7 +132,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
             if (counter == null) {
                 counter = new RowCounter(scorer.encoding(), columns);
             }
-            try (var _ = RowMemory.reserve(RowMemory.ofLongest(rows.columns(), rows.size()))) {
+            try (var _ = EncodingMemory.reserve(EncodingMemory.ofLongest(rows.columns(), rows.size()))) {
                 counter.add(rows);
             }
             counts = counts.plus(new RowCounts(0, 0, 0, scorer.rowsOfUnknownKeys(features, rows)));

@@ -6,8 +6,6 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.syntax.Excerpt;
-import dev.weft.sql.tables.access.ContentAge;
-import dev.weft.sql.tables.access.Readings;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
@@ -110,8 +108,7 @@ record ChangingStatements(
             Model next = written.withInputs(
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), written.options(), store, change.lease()));
             limits.plan(context.session().getUser(), () -> DefiningStatements.check(next, Optional.empty()));
-            UnaryOperator<Transaction.Builder> rider =
-                    fedBy(seen, List.of(Readings.of(frozen)), change.snapshot().revision());
+            UnaryOperator<Transaction.Builder> rider = fedBy(seen, frozen.readings());
             if (!trained) {
                 cluster.catalog()
                         .update(snapshot -> rider.apply(change.lease()
@@ -214,8 +211,7 @@ record ChangingStatements(
                                     store,
                                     change.lease()));
             Model.Inputs inputs = sources.inputsAfter(snapshot, seen, recipe.withModel(defined));
-            var rider = fedBy(
-                    seen, Provenance.of(snapshot, candidate).readings(), ContentAge.ofInputs(snapshot, candidate));
+            var rider = fedBy(seen, Provenance.of(snapshot, candidate).readings());
             return result(
                     seen,
                     change.promote(goingOn, version, inputs, rider),
@@ -224,10 +220,9 @@ record ChangingStatements(
         }
     }
 
-    /** Records, for the rules of access, that a model now also knows of other tables, as they were at a revision. */
-    private static UnaryOperator<Transaction.Builder> fedBy(Model model, Collection<Reading> readings, long revision) {
-        return change ->
-                CatalogQuota.checked(Provenance.add(ContentAge.redate(change, model, revision), model, readings));
+    /** Records, for the rules of access, that a model now also knows of other tables. */
+    private static UnaryOperator<Transaction.Builder> fedBy(Model model, Collection<Reading> readings) {
+        return change -> CatalogQuota.checked(Provenance.add(change, model, readings));
     }
 
     private static List<String> inWords(Map<String, String> changes) {

@@ -20,8 +20,6 @@ import dev.weft.sql.models.tables.ModelTables;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
-import dev.weft.sql.tables.access.ContentAge;
-import dev.weft.sql.tables.access.Readings;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.OpenLease;
@@ -134,11 +132,9 @@ final class DefiningStatements {
                             create.model(), create.ifExists(), context, snapshot)
                     ? open.lease()
                             .guardAndEnd(owned(
-                                    Provenance.add(
-                                            ModelChanges.create(snapshot, model), model, List.of(Readings.of(frozen))),
+                                    Provenance.add(ModelChanges.create(snapshot, model), model, frozen.readings()),
                                     model,
-                                    before,
-                                    before.revision()))
+                                    before))
                             .requireAbsent(Tables.schemaKey(model.name()))
                             .build()
                     : Transaction.on(snapshot).build());
@@ -200,8 +196,7 @@ final class DefiningStatements {
                 clone.version(),
                 model,
                 change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
-                        ? owned(change, model, before, ContentAge.ofInputs(before, original))
-                                .requireAbsent(Tables.schemaKey(model.name()))
+                        ? owned(change, model, before).requireAbsent(Tables.schemaKey(model.name()))
                         : Transaction.on(change.snapshot()));
         return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
                 .map(List::<Object>of)
@@ -226,9 +221,9 @@ final class DefiningStatements {
         return List.of();
     }
 
-    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen, long fittedAt) {
+    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
         Rights.claimAfresh(
-                change, Models.key(model.name()), model.definition().source().user(), seen, fittedAt);
+                change, Models.key(model.name()), model.definition().source().user(), seen);
         return change;
     }
 

@@ -45,7 +45,7 @@ final class SourceDatabaseTest {
 
     private static List<String> queriesOfTwoScans(List<List<Object>> repeatedHashes) {
         var description = new InternalQueries.Description(
-                List.of(new ColumnMetadata("k", BIGINT)), List.of(), List.of(), FrozenTables.NONE);
+                List.of(new ColumnMetadata("k", BIGINT)), List.of(), List.of(), FrozenTables.NONE, List.of());
         List<String> queries = new ArrayList<>();
         SourceDatabase database = over((_, method, arguments) -> {
             String sql = arguments == null ? "" : ((InternalQuery) arguments[0]).sql();

@@ -3,6 +3,7 @@ package dev.weft.sql.spi.query;
 import dev.weft.cluster.base.Json;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class AttachedPins {
     private final Map<String, Map<String, String>> given;
     private final Map<String, Map<String, String>> used = new ConcurrentHashMap<>();
     private final Map<String, Pin> tables = new ConcurrentHashMap<>();
+    private final Map<CatalogSchemaTableName, String> marks = new ConcurrentHashMap<>();
     private final List<Runnable> checks = new CopyOnWriteArrayList<>();
 
     public AttachedPins(InternalQuery query) {
@@ -57,6 +59,11 @@ public final class AttachedPins {
         tables.forEach((name, pin) -> versions.put(name, pin.version()));
         long rows = tables.values().stream().mapToLong(Pin::rows).sum();
         return new FrozenTables(stored.records(), versions, stored.rows() + rows, stored.roots(), used);
+    }
+
+    /** What {@link OfCatalog#identify} was told of a table or a view, or an empty text. */
+    public String markOf(CatalogSchemaTableName name) {
+        return marks.getOrDefault(name, "");
     }
 
     /** Throws if the query, which has ended, may have read something else than was pinned. */
@@ -99,6 +106,13 @@ public final class AttachedPins {
             T pin = Json.read(hold(keyOf(name) + asOf, () -> Json.write(present.get())), type);
             tables.put(catalog + "." + name, pin);
             return pin;
+        }
+
+        /** Notes what tells a table or a view from others that have had its name, whatever its rows. Only the first analysis asks. */
+        public void identify(SchemaTableName name, Supplier<String> mark) {
+            if (given.isEmpty()) {
+                marks.computeIfAbsent(new CatalogSchemaTableName(catalog, name), _ -> mark.get());
+            }
         }
 
         /** Whether an earlier analysis has pinned the table. */

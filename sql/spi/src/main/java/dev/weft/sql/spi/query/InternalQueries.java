@@ -2,6 +2,7 @@ package dev.weft.sql.spi.query;
 
 import dev.weft.cluster.rpc.RemoteFailure;
 import io.trino.spi.TrinoException;
+import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
 import java.util.List;
@@ -48,7 +49,19 @@ public interface InternalQueries {
      * @param frozen the stored tables and views among them, as they are now
      */
     record Description(
-            List<ColumnMetadata> columns, List<String> tables, List<FunctionUse> functions, FrozenTables frozen) {}
+            List<ColumnMetadata> columns,
+            List<String> tables,
+            List<FunctionUse> functions,
+            FrozenTables frozen,
+            List<TableUse> uses) {}
+
+    /**
+     * One mention of a table or a view.
+     *
+     * @param views those inside which it stands
+     * @param mark tells an attached one from others that have had its name. It is empty unless the query is repeatable
+     */
+    record TableUse(CatalogSchemaTableName name, List<CatalogSchemaTableName> views, String mark) {}
 
     record FunctionUse(String name, boolean deterministic) {}
 }

@@ -1,7 +1,6 @@
 package dev.weft.sql.tables.access;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Sets;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.CpuBudget;
@@ -20,20 +19,12 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
-import dev.weft.training.version.Versions;
-import io.trino.spi.ErrorCode;
-import io.trino.spi.ErrorType;
-import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
-import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.security.AccessDeniedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -49,12 +40,6 @@ import java.util.stream.Stream;
  * is now, and the snapshot may hold what was taken out first.
  */
 public final class Permissions {
-    private static final Set<ErrorCode> SOURCE_HAS_CHANGED = Set.of(
-            StandardErrorCode.CATALOG_NOT_FOUND.toErrorCode(),
-            StandardErrorCode.SCHEMA_NOT_FOUND.toErrorCode(),
-            StandardErrorCode.TABLE_NOT_FOUND.toErrorCode(),
-            StandardErrorCode.COLUMN_NOT_FOUND.toErrorCode());
-
     /** Set while a model's query is being checked, to stop a recursion: that query can name a model, even its own. */
     private static final ScopedValue<Boolean> TRYING_A_SOURCE = ScopedValue.newInstance();
 
@@ -63,7 +48,7 @@ public final class Permissions {
 
     private final Map<String, CpuBudget> budgetByAuthor = new ConcurrentHashMap<>();
     private final Map<String, Boolean> sourcesOfJobsSeen = new ConcurrentHashMap<>();
-    private final Supplier<Readings> readings = Suppliers.memoize(() -> new Readings(snapshot()));
+    private final Supplier<SourceRights> sources = Suppliers.memoize(() -> new SourceRights(this));
     private final String user;
     private final Snapshot snapshot;
     private final Snapshot current;
@@ -176,7 +161,7 @@ public final class Permissions {
 
     /**
      * Whether the user may learn what a model knows of its source: the query, the encoding, the batches and the errors.
-     * That takes the right to run the query oneself, on the same tables rather than later ones of the same names.
+     * That takes the right to run the query oneself, and to read all that has ever fed the model.
      */
     public boolean seesSourceOf(Model model) {
         if (administrator) {
@@ -185,71 +170,12 @@ public final class Permissions {
         if (TRYING_A_SOURCE.isBound() || !sees(model)) {
             return false;
         }
-        if (current != snapshot && !new Permissions(user, current, current, true, queries).seesSourceOf(model)) {
-            return false;
-        }
-        Rights rights = Rights.of(snapshot, Models.key(model.name()));
-        SourceQuery source = model.definition().trainingSource();
-        Set<Reading> unchecked = new HashSet<>(Provenance.of(snapshot, model).readings());
-        try {
-            InternalQueries.Description read = describe(source, Instant.now(), FrozenTables.NONE);
-            unchecked.remove(Readings.of(read.frozen()));
-            if (!rights.isOwnedBy(user)) {
-                return isWhatTheOwnerRead(read, ContentAge.ofInputs(snapshot, model)) && mayReadAll(unchecked, source);
-            }
-        } catch (TrinoException e) {
-            boolean outOfReach = e.getErrorCode().getType() == ErrorType.EXTERNAL;
-            if (!rights.isOwnedBy(user) || !(outOfReach || SOURCE_HAS_CHANGED.contains(e.getErrorCode()))) {
-                return false;
-            }
-        }
-        // An owner can change what the query means, so what it meant when the model was trained counts too.
-        return Versions.recipes(snapshot, model).stream().allMatch(recipe -> mayReadAgain(recipe.source()))
-                && mayReadAll(unchecked, source);
-    }
-
-    /**
-     * Whether the user may still read all that is left of what once fed a model: each table and view itself, or through one of the
-     * views that were read with it. A view of their own does not count, since they can point that anywhere.
-     */
-    private boolean mayReadAll(Set<Reading> past, SourceQuery source) {
-        Map<String, Set<String>> reachedByView = new HashMap<>();
-        for (Reading reading : past) {
-            Set<String> keys = readings.get().keysOf(reading);
-            Set<String> closed = new HashSet<>(Sets.filter(keys, key -> !maySelect(key)));
-            for (String key : keys) {
-                if (!closed.isEmpty() && Tables.isRelationKey(key)) {
-                    closed.removeAll(reachedByView.computeIfAbsent(key, _ -> reachedThrough(key, source)));
-                }
-            }
-            if (!closed.isEmpty()) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** The keys of all that the user can read through another user's view, which are none for anything else. */
-    private Set<String> reachedThrough(String key, SourceQuery source) {
-        SchemaTableName name = Tables.nameOf(key);
-        Optional<String> definer =
-                Tables.view(snapshot, name).flatMap(view -> view.decoded().getOwner());
-        if (definer.isEmpty() || areOf(definer.get())) {
-            return Set.of();
-        }
-        String sql = "SELECT * FROM weft.%s.%s".formatted(quoted(name.getSchemaName()), quoted(name.getTableName()));
-        try {
-            return describe(source.withSql(sql).runAs(definer.get()), Instant.now(), FrozenTables.NONE)
-                    .frozen()
-                    .records()
-                    .keySet();
-        } catch (TrinoException _) {
-            return Set.of();
-        }
-    }
-
-    private static String quoted(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
+        // The model may be gone by now, and its provenance with it.
+        Provenance provenance = Provenance.of(snapshot, model);
+        return sources.get().sees(model, provenance)
+                && (current == snapshot
+                        || new SourceRights(new Permissions(user, current, current, true, queries))
+                                .sees(model, provenance));
     }
 
     private boolean maySelect(String key) {
@@ -302,17 +228,21 @@ public final class Permissions {
 
     /** Analyses a model's query with this user's rights. */
     private InternalQueries.Description describe(SourceQuery source, Instant time, FrozenTables frozen) {
+        return describe(asOwn(source, time).reading(frozen).rechecking(closedAmong(frozen)), source.user());
+    }
+
+    InternalQuery asOwn(SourceQuery source, Instant time) {
         var settings =
                 new QuerySettings(user, source.catalog(), source.schema(), time, source.timeZone(), source.language());
-        InternalQuery query = InternalQuery.of(source.sql(), settings)
-                .at(snapshot)
-                .reading(frozen)
-                .rechecking(closedAmong(frozen));
-        return ScopedValue.where(TRYING_A_SOURCE, true).call(() -> describe(query, source.user()));
+        return InternalQuery.of(source.sql(), settings).at(snapshot);
+    }
+
+    InternalQueries.Description describe(InternalQuery query, String author) {
+        return ScopedValue.where(TRYING_A_SOURCE, true).call(() -> describeInTime(query, author));
     }
 
     /** Another user's text gets only so much time, or one model could hang everybody's list of models. */
-    private InternalQueries.Description describe(InternalQuery query, String author) {
+    private InternalQueries.Description describeInTime(InternalQuery query, String author) {
         if (areOf(author)) {
             return queries.describe(query);
         }
@@ -324,11 +254,6 @@ public final class Permissions {
     /** Whether grants to this user or role reach the user. */
     boolean actsAs(String name) {
         return names.contains(name);
-    }
-
-    private boolean isWhatTheOwnerRead(InternalQueries.Description read, long fittedAt) {
-        return read.functions().stream().noneMatch(function -> function.name().equals("current_user"))
-                && read.frozen().records().keySet().stream().allMatch(key -> ContentAge.of(snapshot, key) <= fittedAt);
     }
 
     /**

@@ -2,85 +2,98 @@ package dev.weft.sql.tables.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hashing;
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.sql.spi.query.FrozenTables;
+import dev.weft.sql.spi.query.InternalQueries.Description;
+import dev.weft.sql.spi.query.InternalQueries.TableUse;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.attached.AttachedCatalog;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
-import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.Reading;
+import dev.weft.training.source.SourceId;
+import io.trino.spi.connector.CatalogSchemaTableName;
+import io.trino.spi.connector.SchemaTableName;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Makes the {@link Reading} of a query, and finds what has become of its tables and views. */
+/** Finds the {@link Reading}s of a query. */
 public final class Readings {
+    static final String OWN_CATALOG = "weft";
+
     private static final int DIGEST_CHARS = 32;
 
-    private final ListMultimap<String, String> tablesById = ArrayListMultimap.create();
-    private final ListMultimap<String, String> viewsByName = ArrayListMultimap.create();
-    private final ListMultimap<String, String> viewsByDefinition = ArrayListMultimap.create();
-    private final ListMultimap<String, String> catalogsByName = ArrayListMultimap.create();
+    private Readings() {}
 
-    Readings(Snapshot snapshot) {
-        AttachedCatalog.all(snapshot)
-                .forEach(catalog -> catalogsByName.put(digest(catalog.name()), AttachedCatalog.key(catalog.name())));
-        for (String schema : Tables.schemas(snapshot)) {
-            Tables.relations(snapshot, schema).forEach((name, relation) -> {
-                String key = Tables.key(name);
-                switch (relation) {
-                    case Relation.Table table -> tablesById.put(table.id(), key);
-                    case Relation.View view -> {
-                        viewsByName.put(digest(key), key);
-                        viewsByDefinition.put(digest(view.definition()), key);
-                    }
-                }
-            });
-        }
-    }
-
-    public static Reading of(FrozenQuery source) {
-        return of(Json.read(source.snapshot(), FrozenTables.class));
-    }
-
-    static Reading of(FrozenTables frozen) {
-        Set<String> tables = new LinkedHashSet<>();
-        Set<Reading.View> views = new LinkedHashSet<>();
-        frozen.records().forEach((key, json) -> {
-            if (Tables.isRelationKey(key)) {
-                switch (Json.read(json, Relation.class)) {
-                    case Relation.Table table -> tables.add(table.id());
-                    case Relation.View view -> views.add(new Reading.View(digest(key), digest(view.definition())));
-                }
+    /** @param snapshot at which the query was analysed, with the rights of the user */
+    public static Set<Reading> of(Description query, Snapshot snapshot, String user) {
+        Set<Reading> readings = new LinkedHashSet<>();
+        for (TableUse use : query.uses()) {
+            Set<Reading.View> through = viewsAround(use, snapshot, user);
+            SchemaTableName name = use.name().getSchemaTableName();
+            if (isStored(use.name())) {
+                readings.add(Reading.of(idOf(snapshot, Tables.key(name)), through));
             }
-        });
-        return new Reading(
-                tables,
-                views,
-                frozen.attached().keySet().stream().map(Readings::digest).collect(Collectors.toSet()));
-    }
-
-    /** The keys that a reading's tables, views and attached catalogs have now. Those that were dropped have none. */
-    Set<String> keysOf(Reading reading) {
-        Set<String> keys = new LinkedHashSet<>();
-        reading.tables().forEach(id -> keys.addAll(tablesById.get(id)));
-        reading.catalogs().forEach(name -> keys.addAll(catalogsByName.get(name)));
-        for (Reading.View view : reading.views()) {
-            List<String> unchanged = viewsByDefinition.get(view.definition());
-            List<String> named = viewsByName.get(view.name());
-            // A view that was renamed may have left its name to another.
-            keys.addAll(named.isEmpty() || !unchanged.containsAll(named) ? unchanged : List.of());
-            keys.addAll(named);
+            AttachedCatalog.find(snapshot, use.name().getCatalogName())
+                    .map(catalog -> new SourceId(idOf(catalog).lineage(), digest(use.mark())))
+                    .ifPresent(id -> readings.add(new Reading(id, Optional.of(quoted(name)), through)));
         }
-        return keys;
+        // Another user who runs such a query may get other rows.
+        if (query.functions().stream().anyMatch(function -> function.name().equals("current_user"))) {
+            readings.add(Reading.UNIDENTIFIED);
+        }
+        return readings;
     }
 
-    private static String digest(String text) {
+    private static Set<Reading.View> viewsAround(TableUse use, Snapshot snapshot, String user) {
+        Set<Reading.View> views = new LinkedHashSet<>();
+        for (CatalogSchemaTableName name : use.views()) {
+            String key = Tables.key(name.getSchemaTableName());
+            Tables.view(snapshot, name.getSchemaTableName())
+                    .filter(_ -> isStored(name))
+                    .ifPresent(view -> views.add(through(idOf(snapshot, key), key, view, user)));
+        }
+        return views;
+    }
+
+    static Reading.View through(SourceId id, String key, Relation.View view, String user) {
+        return new Reading.View(id, Optional.of(digest(key)).filter(_ -> lendsRights(view, user)));
+    }
+
+    /** Whether a view runs with the rights of another than this user. */
+    static boolean lendsRights(Relation.View view, String user) {
+        return view.decoded()
+                .getOwner()
+                .filter(definer -> !Accounts.userOf(definer).equals(Accounts.userOf(user)))
+                .isPresent();
+    }
+
+    static boolean isStored(CatalogSchemaTableName name) {
+        return name.getCatalogName().equals(OWN_CATALOG);
+    }
+
+    static SourceId idOf(Snapshot snapshot, String relationKey) {
+        return Rights.of(snapshot, relationKey)
+                .identity()
+                .map(Rights.Identity::id)
+                .orElse(SourceId.NOTHING);
+    }
+
+    static SourceId idOf(AttachedCatalog catalog) {
+        return new SourceId(digest(catalog.place()), "");
+    }
+
+    static String quoted(SchemaTableName name) {
+        return quoted(name.getSchemaName()) + "." + quoted(name.getTableName());
+    }
+
+    static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    static String digest(String text) {
         return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, DIGEST_CHARS);
     }
 }

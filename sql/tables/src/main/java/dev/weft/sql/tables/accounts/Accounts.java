@@ -36,6 +36,7 @@ public final class Accounts {
     public static final String PUBLIC = "public";
 
     private static final String PREFIX = "account/";
+    private static final String ABSENT = " (absent)";
     private static final int FORGOTTEN_BYTES_MAX = 256 << 10;
     private static final Pattern NAME = Pattern.compile("[a-z0-9_][a-z0-9_.@-]{0,63}");
     private static final Map<String, Account> BUILT_IN = Map.of(
@@ -64,6 +65,20 @@ public final class Accounts {
         return snapshot.get(PREFIX + name, Account.class)
                 .filter(account -> account.kind() == Kind.FORMER_USER)
                 .isPresent();
+    }
+
+    /** Whether a login still stands for the account that it stood for at a revision. */
+    public static boolean isSameUserAsAt(long revision, Snapshot now, String login) {
+        String user = userOf(login);
+        return !isFormerUser(now, user)
+                && find(now, user)
+                        .filter(account -> account.since() >= revision && account.since() > 0)
+                        .isEmpty();
+    }
+
+    /** A login for an account that this cluster does not have. No user can be given that name, so it has no rights. */
+    public static String absent(String login) {
+        return login.endsWith(ABSENT) ? login : login + ABSENT;
     }
 
     /** All users or all roles, in the order of their names. */

@@ -5,6 +5,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.training.source.SourceId;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.util.Collection;
@@ -25,15 +26,21 @@ import java.util.stream.Stream;
  * @param owner empty for what is built in, which only administrators manage
  * @param since the revision of the catalog from which the object has had its name
  * @param grants by user or role
- * @param contentSince the revision from which it has held what it holds, where that may differ: for what was replaced,
- *     for a model, which may be a clone, and for a view from a backup
+ * @param contentSince in formats before 4, the revision from which it had held what it held. Only their migration reads it
+ * @param identity of a table or a view
  */
 public record Rights(
         int format,
         Optional<String> owner,
         long since,
         Map<String, Set<Privilege>> grants,
-        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> contentSince) {
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> contentSince,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Identity> identity) {
+    /** @param copy is higher for what was restored than for all others that then had its lineage */
+    public record Identity(
+            SourceId id,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int copy) {}
+
     /** Stands for the catalog {@code weft}, which has no record of its own. */
     public static final String CATALOG = "catalog/weft";
 
@@ -42,7 +49,8 @@ public record Rights(
 
     private static final String PREFIX = "rights/";
     private static final int FORMAT = 1;
-    private static final Rights NONE = new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty());
+    private static final Rights NONE =
+            new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty(), Optional.empty());
 
     public Rights {
         grants = Map.copyOf(grants);
@@ -74,11 +82,15 @@ public record Rights(
     }
 
     public Rights withContentSince(long revision) {
-        return new Rights(FORMAT, owner, since, grants, Optional.of(revision));
+        return new Rights(FORMAT, owner, since, grants, Optional.of(revision), identity);
+    }
+
+    public Rights withIdentity(Identity other) {
+        return new Rights(FORMAT, owner, since, grants, contentSince, Optional.of(other));
     }
 
     public Rights withGrants(Map<String, Set<Privilege>> others) {
-        return new Rights(FORMAT, owner, since, others, contentSince);
+        return new Rights(FORMAT, owner, since, others, contentSince, identity);
     }
 
     /** Whether these are the rights of the same object, and not of another that has had its name. */
@@ -105,24 +117,21 @@ public record Rights(
     public static void claim(Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         if (change.snapshot().get(object).isEmpty()) {
-            begin(change, object, maker, change.snapshot());
+            change.put(key(object), fresh(maker, change.snapshot()).withIdentity(new Identity(SourceId.fresh(), 0)));
         } else {
-            Rights replaced = of(change.snapshot(), object)
-                    .withContentSince(change.snapshot().revision() + 1);
+            Rights old = of(change.snapshot(), object);
+            Rights replaced = old.withIdentity(old.identity
+                    .map(was -> new Identity(was.id.replaced(), was.copy))
+                    .orElseGet(() -> new Identity(SourceId.fresh(), 0)));
             change.requireUnchanged(key(object)).put(key(object), replaced);
         }
     }
 
     /** Does as {@link #claim} does, except that a replaced object counts as a new one, which only its grants pass on to. */
-    public static void claimAfresh(
-            Transaction.Builder change, String object, String maker, Snapshot seen, long contentSince) {
+    public static void claimAfresh(Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         change.requireUnchanged(key(object))
-                .put(
-                        key(object),
-                        fresh(maker, seen)
-                                .withGrants(of(change.snapshot(), object).grants)
-                                .withContentSince(contentSince));
+                .put(key(object), fresh(maker, seen).withGrants(of(change.snapshot(), object).grants));
     }
 
     /**
@@ -142,7 +151,7 @@ public record Rights(
     }
 
     private static Rights fresh(String owner, Snapshot since) {
-        return new Rights(FORMAT, Optional.of(owner), since.revision(), Map.of(), Optional.empty());
+        return new Rights(FORMAT, Optional.of(owner), since.revision(), Map.of(), Optional.empty(), Optional.empty());
     }
 
     public static void move(Transaction.Builder change, String from, String to) {
@@ -153,7 +162,15 @@ public record Rights(
         Rights old = of(change.snapshot(), from);
         change.requireUnchanged(key(from))
                 .delete(key(from))
-                .put(key(to), new Rights(FORMAT, owner, change.snapshot().revision(), old.grants, Optional.empty()));
+                .put(
+                        key(to),
+                        new Rights(
+                                FORMAT,
+                                owner,
+                                change.snapshot().revision(),
+                                old.grants,
+                                Optional.empty(),
+                                old.identity));
     }
 
     /**
@@ -166,7 +183,7 @@ public record Rights(
         }
         Rights old = Json.read(record.json(), Rights.class);
         Optional<Long> contentSince = old.contentSince.map(revision -> revision - backupRevision);
-        return new Rights(FORMAT, old.owner, old.since - backupRevision, old.grants, contentSince)
+        return new Rights(FORMAT, old.owner, old.since - backupRevision, old.grants, contentSince, old.identity)
                 .asRecord(record.key());
     }
 

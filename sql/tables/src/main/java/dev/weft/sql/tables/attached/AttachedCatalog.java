@@ -16,6 +16,20 @@ public record AttachedCatalog(int format, String name, String connector, Map<Str
     /** The properties of a table in such a catalog that choose where its files go. */
     public static final Set<String> PLACES = Set.of("location", "data_location");
 
+    /** The properties that say where a catalog is. Stored models depend on this list. */
+    private static final List<String> ADDRESSES = List.of(
+            "location",
+            "s3.endpoint",
+            "iceberg.catalog.type",
+            "iceberg.rest-catalog.uri",
+            "iceberg.rest-catalog.prefix",
+            "iceberg.rest-catalog.warehouse",
+            "hive.metastore.uri",
+            "hive.metastore.thrift.catalog-name",
+            "hive.metastore.glue.region",
+            "hive.metastore.glue.catalogid",
+            "hive.metastore.glue.endpoint-url");
+
     private static final String PREFIX = "attached/";
     private static final int FORMAT = 1;
 
@@ -25,6 +39,19 @@ public record AttachedCatalog(int format, String name, String connector, Map<Str
 
     public static AttachedCatalog of(String name, String connector, Map<String, String> properties) {
         return new AttachedCatalog(FORMAT, name, connector, properties);
+    }
+
+    /** Says where its tables are, and is the same under any name and with any credentials. */
+    public String place() {
+        return connector
+                + ADDRESSES.stream()
+                        .map(name -> properties
+                                .getOrDefault(name, "")
+                                .replaceFirst("^file:", "")
+                                .replaceFirst("^s3[an]:", "s3:")
+                                .replaceAll("/+(\\.?/+)*", "/")
+                                .replaceFirst("/\\.?$", ""))
+                        .toList();
     }
 
     public static String key(String name) {

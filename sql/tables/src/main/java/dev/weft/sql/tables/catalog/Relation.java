@@ -38,7 +38,11 @@ public sealed interface Relation {
         }
 
         public View withComment(Optional<String> comment) {
-            return with(decoded().getColumns(), comment);
+            return with(decoded().getColumns(), comment, decoded().getOwner());
+        }
+
+        public View withDefiner(Optional<String> definer) {
+            return with(decoded().getColumns(), decoded().getComment(), definer);
         }
 
         public View withColumnComment(String name, Optional<String> comment) {
@@ -48,10 +52,11 @@ public sealed interface Relation {
                                     ? new ViewColumn(column.getName(), column.getType(), comment)
                                     : column)
                             .toList(),
-                    decoded().getComment());
+                    decoded().getComment(),
+                    decoded().getOwner());
         }
 
-        private View with(List<ViewColumn> columns, Optional<String> comment) {
+        private View with(List<ViewColumn> columns, Optional<String> comment, Optional<String> definer) {
             ConnectorViewDefinition old = decoded();
             return of(new ConnectorViewDefinition(
                     old.getOriginalSql(),
@@ -59,7 +64,7 @@ public sealed interface Relation {
                     old.getSchema(),
                     columns,
                     comment,
-                    old.getOwner(),
+                    definer,
                     old.isRunAsInvoker(),
                     old.getPath()));
         }

@@ -24,7 +24,7 @@ public final class Tables {
     public static final Set<String> BUILT_IN_SCHEMAS = Set.of(TableFunction.SCHEMA, "information_schema");
 
     static final String SCHEMAS = "schema/";
-    private static final String RELATIONS = "table/";
+    public static final String RELATIONS = "table/";
     static final String HISTORY = "table-version/";
 
     private Tables() {}

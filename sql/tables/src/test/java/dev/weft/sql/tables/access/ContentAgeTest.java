@@ -17,13 +17,21 @@ import dev.weft.testkit.MemoryCatalog;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
+import dev.weft.training.source.Reading;
+import dev.weft.training.source.SourceId;
 import dev.weft.training.source.SourceQuery;
+import io.trino.spi.connector.CatalogSchemaTableName;
+import io.trino.spi.connector.ConnectorViewDefinition;
+import io.trino.spi.type.BigintType;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +44,7 @@ final class ContentAgeTest {
 
     @BeforeEach
     void fitAModelToAView() {
-        commit(change -> Rights.begin(change.put(VIEW, new Relation.View("wide")), VIEW, "ann", change.snapshot()));
+        commit(change -> Rights.begin(change.put(VIEW, view("wide")), VIEW, "ann", change.snapshot()));
         var encoding = new FileRef(new FileId(catalog.snapshot().revision(), 0), 0, 1, 0, false);
         inputs = new Model.Inputs(encoding, 1, 2, 10, 0);
         create("original");
@@ -48,8 +56,25 @@ final class ContentAgeTest {
         narrowTheViewAndLeaveOnlyAClone();
 
         assertThat(opensInputs(catalog.snapshot(), "clone")).isFalse();
-        assertThat(opensInputs(restored(entry -> ContentAge.backedUp(catalog.snapshot(), entry)), "clone"))
-                .isFalse();
+    }
+
+    @Test
+    void anUntrainedModelRemembersWhatItsQueryReadAtTheUpgrade() {
+        Snapshot migrated = migrated(catalog.snapshot());
+        assertThat(Provenance.of(migrated, Models.get(migrated, "original")).readings())
+                .map(Reading::source)
+                .containsExactly(
+                        Rights.of(migrated, VIEW).identity().orElseThrow().id());
+    }
+
+    @Test
+    void aSourceThatIsReplacedEveryNightTakesNoMoreRoom() {
+        SourceId first = SourceId.fresh();
+        List<Reading> nights = Stream.iterate(first, SourceId::replaced)
+                .limit(100)
+                .map(id -> Reading.of(id, Set.of()))
+                .toList();
+        assertThat(Provenance.of(nights).readings()).map(Reading::source).containsExactly(first.inUnknownEdition());
     }
 
     @Test
@@ -73,13 +98,39 @@ final class ContentAgeTest {
     }
 
     private void narrowTheViewAndLeaveOnlyAClone() {
-        commit(change -> change.put(VIEW, new Relation.View("narrow")));
+        commit(change -> change.put(VIEW, view("narrow")));
         create("clone");
         commit(change -> Rights.end(change.delete(Models.key("original")), Models.key("original")));
     }
 
     private static boolean opensInputs(Snapshot snapshot, String model) {
-        return ContentAge.of(snapshot, VIEW) <= ContentAge.ofInputs(snapshot, Models.get(snapshot, model));
+        Snapshot migrated = migrated(snapshot);
+        return Provenance.of(migrated, Models.get(migrated, model))
+                .readings()
+                .equals(Set.of(Reading.of(Readings.idOf(migrated, VIEW), Set.of())));
+    }
+
+    private static Snapshot migrated(Snapshot snapshot) {
+        var shown = new CatalogSchemaTableName("weft", "main", "shown");
+        Transaction.Builder change = Transaction.on(snapshot);
+        new ProvenanceMigration(query -> new QueryNames(query.sql().contains("shown") ? Set.of(shown) : Set.of(), true))
+                .advance(change);
+        return change.build().writesNothing()
+                ? snapshot
+                : migrated(change.build().applyTo(snapshot, snapshot.revision() + 1));
+    }
+
+    private static Relation.View view(String text) {
+        var column = new ConnectorViewDefinition.ViewColumn("y", BigintType.BIGINT.getTypeId(), Optional.empty());
+        return Relation.View.of(new ConnectorViewDefinition(
+                text,
+                Optional.empty(),
+                Optional.empty(),
+                List.of(column),
+                Optional.empty(),
+                Optional.of("ann"),
+                false,
+                List.of()));
     }
 
     private static Put asItIs(Entry entry) {

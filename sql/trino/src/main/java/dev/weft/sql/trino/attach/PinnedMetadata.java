@@ -46,7 +46,12 @@ record PinnedMetadata(ConnectorMetadata present, AttachedPins.OfCatalog pins) im
                 () -> present.getView(session, name)
                         .map(view -> Relation.View.of(view).definition())
                         .orElse(""));
-        return definition.isEmpty() ? Optional.empty() : Optional.of(new Relation.View(definition).decoded());
+        if (definition.isEmpty()) {
+            return Optional.empty();
+        }
+        ConnectorViewDefinition view = new Relation.View(definition).decoded();
+        pins.identify(name, view::getOriginalSql);
+        return Optional.of(view);
     }
 
     @Override

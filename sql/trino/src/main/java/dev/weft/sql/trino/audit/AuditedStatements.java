@@ -8,6 +8,7 @@ import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
+import dev.weft.sql.tables.audit.InnerReads;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes.Outcome;
 import dev.weft.sql.trino.command.Commands;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Records each client's statement when it ends, and also while it runs if that takes long, since its gateway may not
@@ -111,7 +113,11 @@ public final class AuditedStatements extends QueryMonitor {
         recordEnd(
                 new BasicQueryInfo(query),
                 Optional.ofNullable(query.getFailureInfo()),
-                uses(namesOf(query.getReferencedTables())));
+                uses(Stream.concat(
+                                namesOf(query.getReferencedTables()).stream(),
+                                InnerReads.take(query.getQueryId().id()).stream())
+                        .distinct()
+                        .toList()));
     }
 
     /** Records a statement that was answered without a query. */

@@ -10,6 +10,7 @@ import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.access.SignIn;
+import dev.weft.sql.tables.audit.InnerReads;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
@@ -203,7 +204,11 @@ public final class Commands {
                 case WAITING -> admission.leaveLane(new QueryId(session.getQueryId()));
             }
             var context = new Command.Context(session, call.catalog(), call.schema(), scope);
-            result.complete(scopes.outcomes().witnessing(session, () -> command.run(context)));
+            result.complete(scopes.outcomes()
+                    .witnessing(
+                            session,
+                            () -> ScopedValue.where(InnerReads.COMMAND, session.getQueryId())
+                                    .call(() -> command.run(context))));
         } catch (TrinoException e) {
             result.completeExceptionally(e);
         } catch (Throwable e) {

@@ -114,7 +114,10 @@ public final class GatewayQueries implements InternalQueries {
                     .getConnectorTransaction(session.getRequiredTransactionId(), catalog);
             AttachedPins pins = session.getTraceToken().flatMap(scopes::pinsOf).orElseThrow();
             return QueryDescriber.of(
-                    analysis, constant -> analyzeConstant(session, constant), pins.addedTo(scope.frozen()));
+                    analysis,
+                    constant -> analyzeConstant(session, constant),
+                    pins.addedTo(scope.frozen()),
+                    pins::markOf);
         });
     }
 

@@ -3,8 +3,12 @@ package dev.weft.sql.trino.internal;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries.Description;
 import dev.weft.sql.spi.query.InternalQueries.FunctionUse;
+import dev.weft.sql.spi.query.InternalQueries.TableUse;
 import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.eventlistener.BaseViewReferenceInfo;
+import io.trino.spi.eventlistener.TableInfo;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.Field;
 import io.trino.sql.tree.CurrentUser;
@@ -28,7 +32,11 @@ final class QueryDescriber {
     private QueryDescriber() {}
 
     /** @param ofConstant analyses an argument of a table function. Trino computes those apart, and keeps only their values */
-    static Description of(Analysis analysis, Function<Expression, Analysis> ofConstant, FrozenTables frozen) {
+    static Description of(
+            Analysis analysis,
+            Function<Expression, Analysis> ofConstant,
+            FrozenTables frozen,
+            Function<CatalogSchemaTableName, String> marks) {
         List<ColumnMetadata> columns = new ArrayList<>();
         for (Field field : analysis.getOutputDescriptor().getVisibleFields()) {
             columns.add(new ColumnMetadata(field.getName().orElse("_col" + columns.size()), field.getType()));
@@ -47,7 +55,21 @@ final class QueryDescriber {
                 .flatMap(QueryDescriber::functions)
                 .distinct()
                 .toList();
-        return new Description(columns, tables, functions, frozen);
+        List<TableUse> uses = analysis.getReferencedTables().stream()
+                .map(table -> use(table, marks))
+                .distinct()
+                .toList();
+        return new Description(columns, tables, functions, frozen, uses);
+    }
+
+    private static TableUse use(TableInfo table, Function<CatalogSchemaTableName, String> marks) {
+        var name = new CatalogSchemaTableName(table.getCatalog(), table.getSchema(), table.getTable());
+        List<CatalogSchemaTableName> views = table.getReferenceChain().stream()
+                .filter(BaseViewReferenceInfo.class::isInstance)
+                .map(BaseViewReferenceInfo.class::cast)
+                .map(view -> new CatalogSchemaTableName(view.catalogName(), view.schemaName(), view.viewName()))
+                .toList();
+        return new TableUse(name, views, marks.apply(name));
     }
 
     private static Stream<FunctionUse> functions(Analysis analysis) {

@@ -21,7 +21,6 @@ import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -52,11 +51,6 @@ public final class ToyFeeds implements Feeds {
 
     public static long read(Store store, FileRef file) {
         return ByteBuffer.wrap(store.readAll(file)).getLong();
-    }
-
-    @Override
-    public Reading readingOf(FrozenQuery source) {
-        return Reading.NOTHING;
     }
 
     @Override

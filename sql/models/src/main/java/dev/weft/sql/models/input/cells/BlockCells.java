@@ -3,8 +3,8 @@ package dev.weft.sql.models.input.cells;
 import dev.weft.sql.tables.parquet.VectorHash;
 import dev.weft.tensor.SplitMix;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.RowHashes;
-import dev.weft.training.encoding.RowMemory;
 import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import io.trino.spi.block.ArrayBlock;
@@ -81,7 +81,7 @@ final class BlockCells implements Cells {
             case MapType map -> map.getObject(block, row).getSize();
             default -> 0;
         };
-        return RowMemory.bytesFor(
+        return EncodingMemory.bytesFor(
                 block.getUnderlyingValueBlock().getRegionSizeInBytes(block.getUnderlyingValuePosition(row), 1),
                 elements);
     }
@@ -89,7 +89,7 @@ final class BlockCells implements Cells {
     /** No row has more {@link #heapBytes} than this, which is found without a look at the rows. An element takes at least a byte. */
     long heapBytesBound() {
         long bytes = hasFixedSize() ? 0 : block.getUnderlyingValueBlock().getSizeInBytes();
-        return RowMemory.bytesFor(bytes, type instanceof ArrayType || type instanceof MapType ? bytes : 0);
+        return EncodingMemory.bytesFor(bytes, type instanceof ArrayType || type instanceof MapType ? bytes : 0);
     }
 
     private boolean hasFixedSize() {

@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import dev.weft.sql.tables.parquet.read.VectorStubs;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Cells;
-import dev.weft.training.encoding.RowMemory;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
@@ -87,8 +87,8 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
                 bound += cells.heapBytesBound();
             }
         }
-        if (!RowMemory.fits(bound)) {
-            RowMemory.requireFits(RowMemory.ofLongest(ofAnySize, rows));
+        if (!EncodingMemory.fits(bound)) {
+            EncodingMemory.requireFits(EncodingMemory.ofLongest(ofAnySize, rows));
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.Semaphore;
  * The part of the heap in which long values are taken apart. That happens outside any query's account and on many threads, so each
  * thread reserves what it needs first, and a row that needs more than all of it is refused.
  */
-public final class RowMemory {
+public final class EncodingMemory {
     private static final long BYTES = Heap.BYTES / 4;
 
     /** What a thread may take without asking. */
@@ -22,7 +22,7 @@ public final class RowMemory {
     private static final int COPIES_OF_A_VALUE = 4;
     private static final Semaphore KILOBYTES = new Semaphore(kilobytes(BYTES), /* fair= */ true);
 
-    private RowMemory() {}
+    private EncodingMemory() {}
 
     /** What it takes to work on a value of a size, with so many elements or entries. */
     public static long bytesFor(long valueBytes, long elements) {

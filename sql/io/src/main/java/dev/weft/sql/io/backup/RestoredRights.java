@@ -1,0 +1,61 @@
+package dev.weft.sql.io.backup;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.tables.access.Lineages;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Decides whose a {@link RestoredPart} is, and with whose rights it runs. It keeps no grant, since some may have been revoked after the backup.
+ *
+ * @param ownRevision of the backup, if it is this cluster's
+ */
+record RestoredRights(Snapshot now, OptionalLong ownRevision) {
+    List<Put> appliedTo(List<Put> records) {
+        return records.stream()
+                .map(record -> new Put(record.key(), adapted(record), record.roots()))
+                .toList();
+    }
+
+    private String adapted(Put record) {
+        if (Rights.objectOf(record.key()).isPresent()) {
+            Rights old = Json.read(record.json(), Rights.class);
+            return Json.write(new Rights(
+                    old.format(),
+                    old.owner().filter(this::isSameUser),
+                    now.revision(),
+                    Map.of(),
+                    Optional.empty(),
+                    old.identity().map(identity -> Lineages.ofRestored(identity.id(), now))));
+        }
+        if (record.key().startsWith(Models.PREFIX)) {
+            Model model = Json.read(record.json(), Model.class);
+            return Json.write(model.withDefinition(model.definition()
+                    .ownedBy(userFor(model.definition().source().user()))));
+        }
+        if (Tables.isRelationKey(record.key())
+                && Json.read(record.json(), Relation.class) instanceof Relation.View view) {
+            return Json.write(view.withDefiner(view.decoded().getOwner().map(this::userFor)));
+        }
+        return record.json();
+    }
+
+    private String userFor(String login) {
+        return isSameUser(login) ? login : Accounts.absent(login);
+    }
+
+    /** A later user of the same name, or one of another cluster, is another. */
+    private boolean isSameUser(String login) {
+        return ownRevision.isPresent() && Accounts.isSameUserAsAt(ownRevision.getAsLong(), now, login);
+    }
+}

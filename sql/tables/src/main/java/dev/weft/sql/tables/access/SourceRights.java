@@ -1,0 +1,165 @@
+package dev.weft.sql.tables.access;
+
+import com.google.common.base.Suppliers;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.InternalQueries.Description;
+import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.tables.access.Lineages.Heir;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
+import dev.weft.training.source.Reading;
+import dev.weft.training.source.SourceId;
+import dev.weft.training.source.SourceQuery;
+import io.trino.spi.ErrorCode;
+import io.trino.spi.ErrorType;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Decides whether one user may learn what models know of their sources, present and past. */
+final class SourceRights {
+    /** The edition of a source that was gone before editions were recorded. It guards a model only if it comes back. */
+    static final String ANY_EDITION = "*";
+
+    private static final Set<ErrorCode> SOURCE_HAS_CHANGED = Set.of(
+            StandardErrorCode.CATALOG_NOT_FOUND.toErrorCode(),
+            StandardErrorCode.SCHEMA_NOT_FOUND.toErrorCode(),
+            StandardErrorCode.TABLE_NOT_FOUND.toErrorCode(),
+            StandardErrorCode.COLUMN_NOT_FOUND.toErrorCode());
+
+    /** @param marking whether attached tables are told from others of their names, which takes a look at their files */
+    private record Probe(String sql, boolean marking) {}
+
+    private final Permissions user;
+    private final Snapshot snapshot;
+    private final Supplier<Lineages> lineages;
+    private final Map<Probe, Set<Reading>> probed = new ConcurrentHashMap<>();
+
+    SourceRights(Permissions user) {
+        this.user = user;
+        snapshot = user.snapshot();
+        lineages = Suppliers.memoize(() -> new Lineages(snapshot));
+    }
+
+    boolean sees(Model model, Provenance provenance) {
+        boolean owner = Rights.of(snapshot, Models.key(model.name())).isOwnedBy(user.user());
+        SourceQuery query = model.definition().trainingSource();
+        return readByRunning(query, owner)
+                .filter(open -> provenance.readings().stream()
+                        .allMatch(reading ->
+                                (isAmong(reading, open) && !reading.source().equals(SourceId.NOTHING))
+                                        || ((owner || reading.source().edition().equals(ANY_EDITION))
+                                                && mayReadWhatIsLeft(reading, query))
+                                        || mayReadTheSame(reading, query)))
+                .isPresent();
+    }
+
+    /**
+     * The stored tables and views that the user reads by running a model's query now. It is absent if they may not. An owner need not be
+     * able to if its tables have changed or are out of reach.
+     */
+    private Optional<Set<Reading>> readByRunning(SourceQuery query, boolean owner) {
+        try {
+            Set<Reading> readings = readingsOf(user.describe(user.asOwn(query, Instant.now()), query.user()));
+            readings.removeIf(reading -> reading.table().isPresent());
+            return Optional.of(readings);
+        } catch (TrinoException e) {
+            boolean excused =
+                    e.getErrorCode().getType() == ErrorType.EXTERNAL || SOURCE_HAS_CHANGED.contains(e.getErrorCode());
+            return owner && excused ? Optional.of(Set.of()) : Optional.empty();
+        }
+    }
+
+    /** Whether the user may read the very table or view, itself or through the very views that were around it. */
+    private boolean mayReadTheSame(Reading reading, SourceQuery query) {
+        boolean directly = lineages.get().heirsOf(reading.source()).stream()
+                .filter(heir -> user.may(Privilege.SELECT, heir.object()))
+                .anyMatch(heir -> reading.table().isEmpty()
+                        ? heir.id().equals(reading.source())
+                        : isAmong(reading, readBy(heir, reading, query)));
+        return directly
+                || reading.views().stream()
+                        .flatMap(view -> lineages.get().heirsOf(view).stream()
+                                .filter(heir -> heir.id().equals(view)))
+                        .anyMatch(view -> isAmong(reading, readBy(view, reading, query)));
+    }
+
+    /**
+     * Whether the user may read what a source has become, if anything. Another user's view that was around it will do, as it is now, and so will
+     * one that has taken its name. A view of the user's own will not, since they can point that anywhere.
+     */
+    private boolean mayReadWhatIsLeft(Reading reading, SourceQuery query) {
+        List<Heir> heirs = lineages.get().heirsOf(reading.source());
+        return heirs.isEmpty()
+                || heirs.stream().anyMatch(heir -> user.may(Privilege.SELECT, heir.object()))
+                || reading.through().stream()
+                        .flatMap(this::lendersAfter)
+                        .flatMap(view -> readBy(view, reading, query).stream())
+                        .anyMatch(found ->
+                                found.source().lineage().equals(reading.source().lineage())
+                                        && (reading.table().isEmpty()
+                                                || reading.table().equals(found.table())));
+    }
+
+    private Stream<Heir> lendersAfter(Reading.View view) {
+        return view.lentAs().stream()
+                .flatMap(name ->
+                        Stream.concat(lineages.get().heirsOf(view.id()).stream(), lineages.get().named(name).stream()))
+                .filter(heir -> heir.object() instanceof Securable.Table(var name)
+                        && Tables.view(snapshot, name)
+                                .filter(now -> Readings.lendsRights(now, user.user()))
+                                .isPresent());
+    }
+
+    /** Whether one of some readings is of the same source, with no further view around it that might hide rows. */
+    private static boolean isAmong(Reading wanted, Set<Reading> readings) {
+        return readings.stream()
+                .anyMatch(
+                        found -> isOfSameSource(wanted, found) && wanted.views().containsAll(found.views()));
+    }
+
+    /** A migrated reading of an attached catalog names no table. */
+    private static boolean isOfSameSource(Reading wanted, Reading found) {
+        return wanted.table().isEmpty() && found.table().isPresent()
+                ? wanted.source().equals(new SourceId(found.source().lineage(), ""))
+                : wanted.source().equals(found.source()) && wanted.table().equals(found.table());
+    }
+
+    /** All that the user reads by selecting from a view, or from the wanted table of a catalog. It is nothing if they cannot. */
+    private Set<Reading> readBy(Heir heir, Reading wanted, SourceQuery query) {
+        String name = heir.object() instanceof Securable.Attached(String catalog)
+                ? Readings.quoted(catalog) + "." + wanted.table().orElse("")
+                : Readings.OWN_CATALOG + "."
+                        + Readings.quoted(Tables.nameOf(heir.object().key()));
+        return probed.computeIfAbsent(
+                new Probe("SELECT * FROM " + name, wanted.table().isPresent()), probe -> {
+                    InternalQuery select = user.asOwn(query.withSql(probe.sql), Instant.now())
+                            .with(probe.marking ? Map.of(InternalQuery.REPEATABLE, "true") : Map.of());
+                    try {
+                        return readingsOf(user.describe(select, authorOf(heir).orElse(query.user())));
+                    } catch (TrinoException _) {
+                        return Set.of();
+                    }
+                });
+    }
+
+    private Optional<String> authorOf(Heir heir) {
+        return Rights.of(snapshot, heir.object().key()).owner();
+    }
+
+    private Set<Reading> readingsOf(Description description) {
+        return Readings.of(description, snapshot, user.user());
+    }
+}
