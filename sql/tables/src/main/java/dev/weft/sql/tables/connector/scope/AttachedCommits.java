@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.TrinoException;
 import java.time.Duration;
@@ -56,7 +57,7 @@ public final class AttachedCommits {
         Map<String, Optional<Member>> gateways = new HashMap<>();
         for (Entry entry : snapshot.scan(PREFIX)) {
             Commit commit = entry.as(Commit.class);
-            if (commit.user().equals(user)) {
+            if (Accounts.userOf(commit.user()).equals(Accounts.userOf(user))) {
                 gateways.put(entry.key(), gatewayIn(snapshot, commit.gateway()));
             }
         }

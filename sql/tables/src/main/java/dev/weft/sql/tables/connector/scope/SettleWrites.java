@@ -11,6 +11,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.syntax.Tokens;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.connector.ColumnMetadata;
 import java.time.Duration;
@@ -36,7 +37,11 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
 
     /** The revision at which a user last settled, or zero. */
     static long revision(Snapshot snapshot, String user) {
-        return snapshot.get(FENCES + user).map(Entry::revision).orElse(0L);
+        return snapshot.get(fenceOf(user)).map(Entry::revision).orElse(0L);
+    }
+
+    private static String fenceOf(String login) {
+        return FENCES + Accounts.userOf(login);
     }
 
     /** Whether a transaction is this statement's own, which must work also when the catalog is full. */
@@ -46,7 +51,7 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
 
     static Condition notSince(Snapshot snapshot, String user) {
         long revision = revision(snapshot, user);
-        return revision == 0 ? new Condition.Absent(FENCES + user) : new Condition.AtRevision(FENCES + user, revision);
+        return revision == 0 ? new Condition.Absent(fenceOf(user)) : new Condition.AtRevision(fenceOf(user), revision);
     }
 
     @Override
@@ -78,7 +83,7 @@ public record SettleWrites(Catalog catalog) implements Extension, Command {
 
     void settle(String user) {
         catalog.update(
-                snapshot -> Transaction.on(snapshot).put(FENCES + user, true).build());
+                snapshot -> Transaction.on(snapshot).put(fenceOf(user), true).build());
     }
 
     /** Waits for the commits that are recorded now. Those that follow have passed the new fence. */

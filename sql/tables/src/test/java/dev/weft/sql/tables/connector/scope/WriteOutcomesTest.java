@@ -30,6 +30,7 @@ import java.lang.invoke.MethodType;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,20 @@ final class WriteOutcomesTest {
         assertThat(outcomes.ruleOutCommit(ANN)).isEqualTo(Outcome.UNKNOWN);
 
         new SettleWrites(catalog).settle(ANN);
+
+        assertThat(catalog.commit(sent).committed()).isFalse();
+    }
+
+    @Test
+    void aLoginInOtherCapitalsSettlesTheSameUsersWrites() {
+        String login = ANN.toUpperCase(Locale.ROOT);
+        Snapshot base = catalog.snapshot();
+        Transaction sent =
+                outcomes.witnessing(SESSION, () -> CommitWitness.CURRENT.get().sending(base, row(base)));
+        writeAttached(
+                () -> assertThat(AttachedCommits.of(catalog.snapshot(), login)).hasSize(1));
+
+        new SettleWrites(catalog).settle(login);
 
         assertThat(catalog.commit(sent).committed()).isFalse();
     }
