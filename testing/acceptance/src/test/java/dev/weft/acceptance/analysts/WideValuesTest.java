@@ -6,8 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -164,6 +175,39 @@ final class WideValuesTest {
         cluster.weft("import", "imported", file).orThrow();
 
         assertThat(sql.rows("SELECT version FROM imported.versions")).hasSize(1);
+    }
+
+    /** No client reads until all have been answered, or it is plain that some are kept waiting. */
+    @Test
+    void manySlowExportsTakeTurns() {
+        sql.execute(
+                "CREATE MODEL fetched WITH (label = 'y', hidden = ARRAY[1024, 4096], optimizer = 'sgd', batch_size = 8) AS SELECT 1e0 * id x, id % 2 = 0 y"
+                        + NUMBERS.formatted(100));
+        sql.execute("TRAIN MODEL fetched FOR 1 ITERATION");
+        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:%d/weft/models/v1/safetensors?model=fetched"
+                        .formatted(cluster.nodes().getFirst().port())))
+                .header("X-Trino-User", "scorer")
+                .build();
+        int clients = 40;
+        var answered = new CountDownLatch(clients);
+        try (var http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build();
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Callable<Long> download = () -> {
+                try (InputStream file = http.send(request, HttpResponse.BodyHandlers.ofInputStream())
+                        .body()) {
+                    answered.countDown();
+                    var _ = answered.await(5, TimeUnit.SECONDS);
+                    return file.transferTo(OutputStream.nullOutputStream());
+                }
+            };
+            assertThat(Stream.generate(() -> threads.submit(download))
+                            .limit(clients)
+                            .toList())
+                    .allSatisfy(bytes -> assertThat(bytes.get()).isGreaterThan(16 << 20));
+        }
+        sql.execute("DROP MODEL fetched");
     }
 
     /** A node looks up over ten million keys for one batch. */

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.files;
 
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Slot;
 import dev.weft.sql.models.files.onnx.Onnx;
@@ -8,6 +9,7 @@ import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Provenance;
@@ -37,6 +39,17 @@ final class ModelExport {
     static final String PROVENANCE_KEY = "weft.provenance";
     static final String ENCODING_KEY = "weft.encoding";
 
+    private static final long BAND_BYTES_USUAL = 2 << 20;
+    private static final long BAND_BYTES_MAX = Math.min(Heap.BYTES / 64, 1 << 30);
+    private static final int BUFFER_BYTES = 2 << 20;
+    private static final int WRITE_BYTES = 64 << 10;
+
+    /** An encoding is read into objects, and then written into the text of a header. */
+    private static final int COPIES_OF_ENCODING = 8;
+
+    /** ONNX has the ids of keys, and their positions, in attributes that are built in memory. */
+    private static final int ONNX_KEY_BYTES = 80;
+
     private final Store store;
     private final Model model;
     private final Version version;
@@ -49,6 +62,22 @@ final class ModelExport {
         this.version = version;
         this.versionManifest = VersionManifest.read(store, version.manifest());
         this.parameters = Parameter.allOf(model, version.number());
+    }
+
+    /** About the most that making and writing the file holds at once. */
+    long heapBytes(boolean onnx) {
+        long band = parameters.stream()
+                .filter(parameter -> !parameter.optimizers())
+                .mapToLong(parameter -> bandRows(parameter) * rowBytes(parameter))
+                .max()
+                .orElse(0);
+        long keys = KeyedParameter.allOf(model).stream()
+                .mapToLong(keyed -> keyed.count(versionManifest))
+                .sum();
+        return BUFFER_BYTES
+                + band
+                + COPIES_OF_ENCODING * model.inputs().encoding().size()
+                + (onnx ? keys * ONNX_KEY_BYTES : 0);
     }
 
     Body safetensors(Optional<Encoding> encoding, Provenance provenance) {
@@ -139,17 +168,36 @@ final class ModelExport {
     }
 
     private void write(Parameter parameter, OutputStream out) throws IOException {
-        int blockRows =
-                versionManifest.tilesOf(parameter.slot()).getFirst().block().rows();
-        for (Rect band : parameter.bands(blockRows)) {
-            byte[] bytes = new byte[Math.toIntExact(band.bytes())];
+        int rows = bandRows(parameter);
+        byte[] bytes = new byte[Math.toIntExact(rows * rowBytes(parameter))];
+        for (int first = 0; first < parameter.shape().rows(); first += rows) {
+            var band = new Rect(
+                    new Span(first, Math.min(parameter.shape().rows(), first + rows)),
+                    Span.of(parameter.shape().cols()));
             int cols = band.cols().length();
             versionManifest.read(
                     store,
                     parameter.slot(),
                     band,
                     new Matrix(MemorySegment.ofArray(bytes), band.rows().length(), cols, cols));
-            out.write(bytes);
+            for (int written = 0; written < band.bytes(); written += WRITE_BYTES) {
+                out.write(bytes, written, (int) Math.min(WRITE_BYTES, band.bytes() - written));
+            }
         }
+    }
+
+    /** A band is made of whole blocks where memory allows, since a block is read whole for each band that has a part of it. */
+    private int bandRows(Parameter parameter) {
+        int blockRows =
+                versionManifest.tilesOf(parameter.slot()).getFirst().block().rows();
+        long ofBlocks = Math.max(1, BAND_BYTES_USUAL / rowBytes(parameter) / blockRows) * blockRows;
+        return Math.clamp(
+                Math.min(ofBlocks, BAND_BYTES_MAX / rowBytes(parameter)),
+                1,
+                parameter.shape().rows());
+    }
+
+    private static long rowBytes(Parameter parameter) {
+        return (long) parameter.shape().cols() * Float.BYTES;
     }
 }

@@ -3,7 +3,9 @@ package dev.weft.sql.models.files;
 import static dev.weft.training.model.ModelException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.Closer;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Heap;
 import dev.weft.executor.NodeMemory;
 import dev.weft.sql.models.input.UserErrors;
 import dev.weft.sql.spi.Extension;
@@ -17,6 +19,7 @@ import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
@@ -48,6 +51,9 @@ public final class ModelFiles implements Extension, WebService {
     private final Scorers scorers;
     private final Access access;
     private final ImportMemory importMemory;
+
+    /** The heap of all exports. Each holds its part for as long as its client reads, and one that may need more runs alone. */
+    private final NodeMemory exportMemory = new NodeMemory(Heap.BYTES / 4);
 
     public ModelFiles(
             ClusterNode cluster, Store store, Feeds feeds, Scorers scorers, Access access, NodeMemory memory) {
@@ -91,22 +97,24 @@ public final class ModelFiles implements Extension, WebService {
      * Sends an export. A pin keeps the version's files until the last byte is out, however far training moves on
      * meanwhile.
      */
-    private Response download(Request request, boolean onnx) {
-        PinnedSnapshot pin = store.pin();
+    private Response download(Request request, boolean onnx) throws IOException {
+        Closer held = Closer.create();
         try {
-            Body file = export(request, access.permissions(request.user(), pin.snapshot()), onnx);
+            PinnedSnapshot pin = store.pin();
+            held.register(pin::close);
+            Body file = export(request, access.permissions(request.user(), pin.snapshot()), onnx, held);
             return new Response("application/octet-stream", new Body(file.length(), out -> {
-                try (pin) {
+                try (held) {
                     file.writer().writeTo(out);
                 }
             }));
-        } catch (RuntimeException e) {
-            pin.close();
+        } catch (RuntimeException | Error e) {
+            held.close();
             throw e;
         }
     }
 
-    private Body export(Request request, Permissions permissions, boolean onnx) {
+    private Body export(Request request, Permissions permissions, boolean onnx, Closer held) {
         Model current = modelOf(request, permissions);
         Securable object = new Securable.Model(current.name());
         Permissions.require(permissions.may(Privilege.SELECT, object), "select from " + object);
@@ -119,12 +127,15 @@ public final class ModelFiles implements Extension, WebService {
                 "--tag published (in SQL, tag => 'published')",
                 "--model-version %d");
         Model model = Versions.definedFor(permissions.snapshot(), current, version);
-        Optional<Encoding> encoding =
-                permissions.seesSourceOf(current) ? Optional.of(model.encoding(store)) : Optional.empty();
+        boolean seesSource = permissions.seesSourceOf(current);
         Permissions.require(
-                encoding.isPresent() || (!onnx && model.program().keyedTables().isEmpty()),
+                seesSource || (!onnx && model.program().keyedTables().isEmpty()),
                 "export the inputs of " + object + " without the right to read its source");
         ModelExport export = new ModelExport(store, model, version);
+        NodeMemory.Loan loan =
+                Loans.take(exportMemory, Math.min(export.heapBytes(onnx), exportMemory.budgetBytes()), "This export");
+        held.register(loan::close);
+        Optional<Encoding> encoding = seesSource ? Optional.of(model.encoding(store)) : Optional.empty();
         return onnx
                 ? export.onnx(encoding.orElseThrow(), predictsLogits(model, version))
                 : export.safetensors(encoding, Provenance.of(permissions.snapshot(), model));
