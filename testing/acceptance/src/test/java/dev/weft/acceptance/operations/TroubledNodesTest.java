@@ -93,10 +93,16 @@ final class TroubledNodesTest {
         String granted = "SELECT 1 FROM system.audit WHERE event = 'grant' AND statement = 'CREATE ROLE remembered'";
         try (Sql sql = cluster.connect(0)) {
             sql.execute("CREATE ROLE remembered");
+            sql.execute("CREATE SCHEMA last_deed");
         }
         cluster.node(0).restart();
         try (Sql other = cluster.connect(1)) {
             assertThat(other.rows(granted)).hasSize(1);
+            Await.until(
+                    "the last write has its line",
+                    () -> !other.rows(
+                                    "SELECT 1 FROM system.audit WHERE statement = 'CREATE SCHEMA last_deed' AND outcome IN ('finished', 'unknown')")
+                            .isEmpty());
         }
         cluster.node(0).wipe();
         cluster.startAll();

@@ -10,6 +10,13 @@ public interface Audit {
     /** Records an event without blocking. It reaches the disk within a fraction of a second. */
     void record(AuditEvent event);
 
+    /** Has a line recorded for a statement if the process ends before the statement's {@linkplain #recordLast last} is on the disk. */
+    default void recordIfCutShort(AuditEvent standIn) {}
+
+    default void recordLast(AuditEvent event) {
+        record(event);
+    }
+
     /** Returns when all that was recorded before is on this gateway's disk, unless that disk is in trouble. */
     default void flush() {}
 

@@ -86,7 +86,7 @@ record AuditFolder(Path directory) {
         }
     }
 
-    private static Optional<AuditEvent> parse(String line) {
+    static Optional<AuditEvent> parse(String line) {
         try {
             return Optional.ofNullable(Json.MAPPER.readValue(line, AuditEvent.class))
                     .filter(event -> event.stream() != null);

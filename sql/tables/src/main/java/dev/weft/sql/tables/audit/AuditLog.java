@@ -28,6 +28,7 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
     private final ClusterNode cluster;
     private final AuditFolder folder;
     private final AuditMirror mirror;
+    private final OwedLines owed;
     private final SecureRandom random = new SecureRandom();
     private final Map<AuditStream, AuditQueue> queues = new EnumMap<>(AuditStream.class);
     private final Map<AuditStream, OpenFile> openFiles = new EnumMap<>(AuditStream.class);
@@ -40,6 +41,8 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
         for (AuditStream stream : AuditStream.values()) {
             queues.put(stream, new AuditQueue(stream, cluster.clock()));
         }
+        owed = new OwedLines(folder.directory().resolve("owed"));
+        owed.recover(this::record);
         loops = cluster.self().gateway()
                 ? List.of(
                         BackgroundLoop.start("audit-writer", () -> WRITING_PERIOD, this::flush),
@@ -54,20 +57,40 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
         }
     }
 
+    @Override
+    public void recordIfCutShort(AuditEvent standIn) {
+        if (cluster.diskTrouble().isEmpty()) {
+            owed.owe(standIn.queryId(), standIn);
+        }
+    }
+
+    @Override
+    public void recordLast(AuditEvent event) {
+        record(event);
+        owed.noteRecorded(event.queryId());
+    }
+
     /** Writes the waiting events. While the disk is in trouble, they stay in their bounded queues. */
     @Override
     public void flush() {
         if (cluster.diskTrouble().isEmpty()) {
             synchronized (openFiles) {
-                queues.forEach(this::write);
+                List<String> recorded = owed.recorded();
+                boolean written = true;
+                for (var queue : queues.entrySet()) {
+                    written &= write(queue.getKey(), queue.getValue());
+                }
+                if (written) {
+                    recorded.forEach(owed::forget);
+                }
             }
         }
     }
 
-    private void write(AuditStream stream, AuditQueue queue) {
+    private boolean write(AuditStream stream, AuditQueue queue) {
         byte[] lines = queue.waiting();
         if (lines.length == 0) {
-            return;
+            return true;
         }
 
         // Other gateways may have copied any part of a write that failed, so the next one begins a new file.
@@ -79,8 +102,10 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
             folder.append(file.name(), file.bytes(), ByteBuffer.wrap(lines), System.currentTimeMillis());
             queue.remove(lines.length);
             openFiles.put(stream, new OpenFile(file.name(), file.bytes() + lines.length));
+            return true;
         } catch (IOException e) {
             LOG.warn("Cannot write the audit log, and will try again: %s", e.toString());
+            return false;
         }
     }
 

@@ -67,6 +67,9 @@ public final class AuditedStatements extends QueryMonitor {
     private final Commands commands;
     private final WriteOutcomes writes;
     private final Map<QueryId, Running> unrecorded = new ConcurrentHashMap<>();
+    /** The statements that are running, and have begun no commit. */
+    private final Map<String, BasicQueryInfo> uncommitted = new ConcurrentHashMap<>();
+
     private final BackgroundLoop loop;
 
     @Inject
@@ -88,6 +91,7 @@ public final class AuditedStatements extends QueryMonitor {
         this.writes = writes;
         loop = BackgroundLoop.start("audit-statements", () -> LONG, this::recordLongOnes);
         commands.reportTo(this::recordNested);
+        writes.reportCommitsTo(this::noteCommit);
     }
 
     @PreDestroy
@@ -99,6 +103,7 @@ public final class AuditedStatements extends QueryMonitor {
     public void queryCreatedEvent(BasicQueryInfo query) {
         if (!query.getState().isDone()) {
             unrecorded.put(query.getQueryId(), new Running(query, Deadline.after(LONG)));
+            uncommitted.put(query.getQueryId().id(), query);
         }
     }
 
@@ -122,7 +127,7 @@ public final class AuditedStatements extends QueryMonitor {
 
     /** Records a statement that was answered without a query. */
     public void recordAnswered(BasicQueryInfo statement, List<String> tables) {
-        record(statement, false, "finished", uses(tables));
+        lineOf(statement, false, "finished", uses(tables)).ifPresent(audit::record);
     }
 
     public static List<String> namesOf(List<TableInfo> tables) {
@@ -136,10 +141,19 @@ public final class AuditedStatements extends QueryMonitor {
         return tables.isEmpty() ? null : "Uses " + String.join(", ", tables);
     }
 
+    /** The statement's end waits for this, so that its last line cannot come first. */
+    private void noteCommit(String queryId) {
+        uncommitted.computeIfPresent(queryId, (_, query) -> {
+            lineOf(query, false, "unknown", "Its commit had begun when its gateway ended")
+                    .ifPresent(audit::recordIfCutShort);
+            return null;
+        });
+    }
+
     private void recordLongOnes() {
         unrecorded.forEach((id, running) -> {
             if (running.longFrom().passed() && unrecorded.remove(id) != null) {
-                record(running.query(), false, "running", null);
+                lineOf(running.query(), false, "running", null).ifPresent(audit::record);
             }
         });
     }
@@ -161,6 +175,7 @@ public final class AuditedStatements extends QueryMonitor {
     /** A statement that its client cancels, or leaves, fails in the engine even if its write has been committed. */
     private void recordEnd(BasicQueryInfo query, Optional<ExecutionFailureInfo> failure, String detail) {
         unrecorded.remove(query.getQueryId());
+        uncommitted.remove(query.getQueryId().id());
         ErrorCode code = failure.map(ExecutionFailureInfo::errorCode).orElse(null);
         String id = query.getQueryId().id();
         Outcome written = code == null ? Outcome.NOTHING : writes.ruleOutCommit(id);
@@ -179,20 +194,24 @@ public final class AuditedStatements extends QueryMonitor {
     }
 
     private void record(BasicQueryInfo query, boolean refused, String outcome, String detail) {
+        lineOf(query, refused, outcome, detail).ifPresent(audit::recordLast);
+    }
+
+    private Optional<AuditEvent> lineOf(BasicQueryInfo query, boolean refused, String outcome, String detail) {
         // The system's own queries come from no address.
-        query.getSession().getRemoteUserAddress().ifPresent(address -> {
+        return query.getSession().getRemoteUserAddress().map(address -> {
             String sent = query.getQuery();
             String executed = query.getPreparedQuery().orElseGet(() -> AuditedText.executedBy(sent));
             boolean inert = query.getQueryType().isEmpty() || AuditedText.beginsWith(sent, "PREPARE");
             UnaryOperator<String> concealed = inert ? AuditedText::ofInert : AuditedText::ofParsed;
             String text = textOf(concealed.apply(sent), query.getPreparedQuery().map(concealed));
             AuditStream stream = inert || onlyReads(query, executed) ? AuditStream.QUERIES : AuditStream.CHANGES;
-            audit.record(AuditEvent.of(
+            return AuditEvent.of(
                             refused ? AuditStream.REFUSALS : stream,
                             query.getSession().getUser(),
                             address)
                     .withStatement(query.getQueryId().toString(), text)
-                    .withOutcome(outcome, detail));
+                    .withOutcome(outcome, detail);
         });
     }
 

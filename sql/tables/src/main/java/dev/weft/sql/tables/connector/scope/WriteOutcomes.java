@@ -21,6 +21,7 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
@@ -56,10 +57,17 @@ public final class WriteOutcomes {
     private final ConcurrentMap<String, Progress> statements = remembered();
     private final ConcurrentMap<String, ClientPresence> clients = remembered();
 
+    private volatile Consumer<String> beforeCommit = _ -> {};
+
     public WriteOutcomes(Catalog catalog, AttachedCommits attachedCommits, LongSupplier nanoTime) {
         this.attachedCommits = attachedCommits;
         this.catalog = catalog;
         this.nanoTime = nanoTime;
+    }
+
+    /** Has the id of each statement reported just before a commit of it begins. */
+    public void reportCommitsTo(Consumer<String> listener) {
+        beforeCommit = listener;
     }
 
     /** Notes a reply to a statement's client, with the secret part of the address that it is to ask next. */
@@ -120,7 +128,7 @@ public final class WriteOutcomes {
             throws Throwable {
         Witness witness = new Witness(session.getQueryId(), session.getUser());
         return attachedCommits.run(session.getUser(), witness::awaitClient, () -> {
-            witness.progress.begin();
+            witness.begin();
             try {
                 Object result = commit.call();
                 witness.decided(true);
@@ -181,13 +189,18 @@ public final class WriteOutcomes {
                 CatalogQuota.check(base, transaction);
             }
             awaitClient(base);
-            progress.begin();
+            begin();
             return transaction.requiring(SettleWrites.notSince(base, user));
         }
 
         @Override
         public void decided(boolean committed) {
             progress.decide(committed);
+        }
+
+        void begin() {
+            beforeCommit.accept(queryId);
+            progress.begin();
         }
 
         /** Waits until the client listens, or the statement ends, as it does when its client stays silent. */
