@@ -56,6 +56,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "ParquetMends",
             "PlanMends",
             "ScalarCallMends",
+            "StageMends",
             "SyntaxMends",
             "WindowSums");
 
