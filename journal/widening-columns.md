@@ -17,4 +17,6 @@ where it picks buckets. An `array(real)` has pages and hashes of its own. The re
 **Models.** We expected the held-out rows to move, since they are chosen by a hash of the values. They do not: that hash is of the number, whatever its type. What did differ is a class's name. The `real` 0.1 is the `double`
 0.10000000149011612, so a classifier of such a label would have taken every row for an unknown class. `LabelEncoder` now knows both spellings, and `tables/widening.sql` checks that a model gets the same bits before and after.
 
+**Texts** of files before format 4 can be [longer than their type](bugs/time-was-stored-beyond-its-text-type.md), so a widened column does remember its first lengths.
+
 **Views** keep the types that they were made with, so one that returns the widened column fails, with a message, until it is replaced. That is the rule for replaced tables too.

@@ -107,3 +107,10 @@ SELECT id FROM endless JOIN ends ON size = wide ORDER BY id;
 > id
 > 2
 > 3
+
+-- A time's text is cut to its type, at any depth, and a shorter CHAR has no spaces at its end.
+SELECT CAST(t AS varchar(10)) AS day, CAST(CAST(t AS timestamp(9)) AS varchar(7)) AS month, CAST(with_timezone(t, 'Asia/Tokyo') AS varchar(13)) AS hour,
+    CAST(TIME '08:30:00+01:00' AS varchar(5)) AS clock, CAST(ARRAY[t] AS array(varchar(4))) AS years, CAST(t AS varchar(30)) AS whole, CAST(c AS char(2)) = 'a' AS same
+FROM UNNEST(ARRAY[TIMESTAMP '2026-01-01 08:00:00'], ARRAY[CAST('a b' AS char(5))]) u(t, c);
+> day | month | hour | clock | years | whole | same
+> 2026-01-01 | 2026-01 | 2026-01-01 08 | 08:30 | [2026] | 2026-01-01 08:00:00 | true

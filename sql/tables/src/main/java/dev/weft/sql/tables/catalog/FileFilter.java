@@ -3,6 +3,7 @@ package dev.weft.sql.tables.catalog;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
+import dev.weft.sql.tables.parquet.CutTimes;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.TupleDomain;
 import java.util.ArrayList;
@@ -23,8 +24,13 @@ public final class FileFilter implements Predicate<ManifestEntry> {
 
     /** @param predicate is keyed by the columns' fields */
     public FileFilter(TableDefinition definition, TupleDomain<String> predicate) {
-        this.predicate = predicate;
-        this.buckets = predicate.getDomains().flatMap(domains -> buckets(definition, domains));
+        this.predicate = predicate.transformDomains((field, wanted) -> definition.columns().stream()
+                .filter(column -> column.field().equals(field))
+                .findFirst()
+                .flatMap(TableColumn::cutTimes)
+                .orElse(CutTimes.NEVER_WIDENED)
+                .possiblyIn(wanted));
+        this.buckets = this.predicate.getDomains().flatMap(domains -> buckets(definition, domains));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.weft.sql.tables.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weft.sql.tables.parquet.CutTimes;
+import io.trino.spi.type.Type;
 import java.util.Optional;
 
 /**
@@ -7,21 +10,38 @@ import java.util.Optional;
  *
  * @param field its name in files and manifests, which survives renaming and is never used again
  * @param type as Trino identifies it
+ * @param cutTimes is present once it has been widened
  */
-public record TableColumn(String name, String field, String type, boolean nullable, Optional<String> comment) {
-    public TableColumn named(String newName) {
-        return new TableColumn(newName, field, type, nullable, comment);
+public record TableColumn(
+        String name,
+        String field,
+        String type,
+        boolean nullable,
+        Optional<String> comment,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<CutTimes> cutTimes) {
+    public TableColumn(String name, String field, String type, boolean nullable, Optional<String> comment) {
+        this(name, field, type, nullable, comment, Optional.empty());
     }
 
-    public TableColumn withType(String newType) {
-        return new TableColumn(name, field, newType, nullable, comment);
+    public TableColumn named(String newName) {
+        return new TableColumn(newName, field, type, nullable, comment, cutTimes);
+    }
+
+    public TableColumn widened(Type from, Type to) {
+        return new TableColumn(
+                name,
+                field,
+                to.getTypeId().getId(),
+                nullable,
+                comment,
+                cutTimes.or(() -> Optional.of(new CutTimes(CutTimes.lengthsIn(from)))));
     }
 
     public TableColumn allowingNull() {
-        return new TableColumn(name, field, type, true, comment);
+        return new TableColumn(name, field, type, true, comment, cutTimes);
     }
 
     public TableColumn withComment(Optional<String> newComment) {
-        return new TableColumn(name, field, type, nullable, newComment);
+        return new TableColumn(name, field, type, nullable, newComment, cutTimes);
     }
 }

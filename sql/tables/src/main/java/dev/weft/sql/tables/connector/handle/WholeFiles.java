@@ -2,10 +2,12 @@ package dev.weft.sql.tables.connector.handle;
 
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import io.airlift.slice.Slice;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.predicate.NullableValue;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.BigintType;
+import io.trino.spi.type.VarcharType;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -37,9 +39,19 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
         private boolean isIn(ColumnSummary summary) {
             return switch (kind) {
                 case COUNT -> true;
-                case MIN -> summary.knowsMin(column.orElseThrow().type());
-                case MAX -> summary.knowsMax(column.orElseThrow().type());
+                case MIN ->
+                    summary.knowsMin(column.orElseThrow().type())
+                            && isReadWhole(summary.lowerBound(column.get().type()));
+                case MAX ->
+                    summary.knowsMax(column.orElseThrow().type())
+                            && isReadWhole(summary.upperBound(column.get().type()));
             };
+        }
+
+        private boolean isReadWhole(NullableValue bound) {
+            return !(bound.getType() instanceof VarcharType type
+                    && bound.getValue() instanceof Slice text
+                    && column.orElseThrow().cutTimes().mayBeCut(type, text));
         }
 
         private NullableValue of(long rows, Map<String, ColumnSummary> summaries) {
@@ -67,9 +79,9 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
         return !condition.isNone()
                 && figures.stream().allMatch(figure -> figure.isKnownOf(entry))
                 && condition.getDomains().orElseThrow().entrySet().stream()
-                        .allMatch(
-                                wanted -> entry.columns().get(wanted.getKey().field()) instanceof ColumnSummary summary
-                                        && summary.liesWithin(wanted.getValue()));
+                        .allMatch(wanted -> entry.columns().get(wanted.getKey().field())
+                                        instanceof ColumnSummary summary
+                                && summary.liesWithin(wanted.getKey().cutTimes().surelyIn(wanted.getValue())));
     }
 
     /** Adds up entries that this {@link #includes}. The result is empty if they have no rows. */

@@ -187,8 +187,7 @@ abstract class DefiningMetadata extends ReadMetadata {
         WeftColumn column = (WeftColumn) handle;
         redefine(table, definition -> {
             TypeWidening.check(definition, column, type);
-            return definition.withColumn(
-                    column.field(), old -> old.withType(type.getTypeId().getId()));
+            return definition.withColumn(column.field(), old -> old.widened(column.type(), type));
         });
     }
 

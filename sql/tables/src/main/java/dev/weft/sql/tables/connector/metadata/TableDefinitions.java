@@ -12,6 +12,7 @@ import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
+import dev.weft.sql.tables.parquet.CutTimes;
 import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import io.trino.spi.TrinoException;
@@ -129,7 +130,11 @@ public final class TableDefinitions {
 
     public List<WeftColumn> handles(TableDefinition definition) {
         return definition.columns().stream()
-                .map(column -> new WeftColumn(column.name(), column.field(), typeOf(column)))
+                .map(column -> new WeftColumn(
+                        column.name(),
+                        column.field(),
+                        typeOf(column),
+                        column.cutTimes().orElse(CutTimes.NEVER_WIDENED)))
                 .toList();
     }
 

@@ -138,6 +138,12 @@ final class TableSink implements ConnectorPageSink {
         List<TableColumn> columns = write.definition().columns();
         for (int channel = 0; channel < columns.size(); channel++) {
             Block values = page.getBlock(channel);
+            if (!TextLengths.fit(write.columns().get(channel).type(), values)) {
+                throw new TrinoException(
+                        CONSTRAINT_VIOLATION,
+                        "A text is too long for the type of column '%s'; cast it to VARCHAR first"
+                                .formatted(columns.get(channel).name()));
+            }
             if (!columns.get(channel).nullable()
                     && values.mayHaveNull()
                     && IntStream.range(0, page.getPositionCount()).anyMatch(values::isNull)) {

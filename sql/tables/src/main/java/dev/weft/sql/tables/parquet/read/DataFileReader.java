@@ -82,6 +82,7 @@ public final class DataFileReader implements ConnectorPageSource {
     private final List<VectorColumn> vectors = new ArrayList<>();
     private final MemoryContext accounting;
     private final ParquetDataSource source;
+    private final ParquetMetadata footer;
     private final ParquetReader reader;
     private long vectorRowBytes;
     private long completedRows;
@@ -108,7 +109,7 @@ public final class DataFileReader implements ConnectorPageSource {
         this.accounting = accounting;
         source = new StoreSource(bytes, file);
         try {
-            ParquetMetadata footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
+            footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
             MessageType schema = footer.getFileMetaData().getSchema();
             MessageType requested = new MessageType(
                     schema.getName(),
@@ -118,7 +119,7 @@ public final class DataFileReader implements ConnectorPageSource {
                             .filter(schema::containsField)
                             .map(schema::getType)
                             .toList());
-            List<RowGroupInfo> groups = rowGroups(footer, requested, start, length, predicate);
+            List<RowGroupInfo> groups = rowGroups(requested, start, length, asStored(predicate, columns));
             List<Column> stored =
                     planOutputs(bytes, file, columns, ParquetTypeUtils.getColumnIO(schema, requested), groups);
             reader = new ParquetReader(
@@ -199,9 +200,8 @@ public final class DataFileReader implements ConnectorPageSource {
         return page -> vector.stubs(rowNumbers(page), hashes.apply(page));
     }
 
-    private static Function<SourcePage, Block> readByTrino(
-            FileColumn column, MessageColumnIO available, List<Column> stored) {
-        StoredType type = new StoredType(column.type());
+    private Function<SourcePage, Block> readByTrino(FileColumn column, MessageColumnIO available, List<Column> stored) {
+        StoredType type = column.storedIn(footer);
         int channel = stored.size();
         stored.add(new Column(
                 column.field(),
@@ -253,8 +253,15 @@ public final class DataFileReader implements ConnectorPageSource {
                 .build();
     }
 
-    private List<RowGroupInfo> rowGroups(
-            ParquetMetadata footer, MessageType requested, long start, long length, TupleDomain<String> predicate)
+    private static TupleDomain<String> asStored(TupleDomain<String> predicate, List<FileColumn> columns) {
+        return predicate.transformDomains((field, wanted) -> columns.stream()
+                .filter(column -> column.field().equals(field))
+                .findFirst()
+                .map(column -> column.cutTimes().possiblyIn(wanted))
+                .orElse(wanted));
+    }
+
+    private List<RowGroupInfo> rowGroups(MessageType requested, long start, long length, TupleDomain<String> predicate)
             throws IOException {
         Map<List<String>, ColumnDescriptor> descriptors =
                 ParquetTypeUtils.getDescriptors(footer.getFileMetaData().getSchema(), requested);

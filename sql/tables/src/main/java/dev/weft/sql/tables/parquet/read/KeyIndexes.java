@@ -139,7 +139,7 @@ public final class KeyIndexes {
     }
 
     private Pages pagesOf(FileRef file, ParquetMetadata footer, FileColumn column) {
-        var type = new StoredType(column.type());
+        StoredType type = column.storedIn(footer);
         MessageType schema = footer.getFileMetaData().getSchema();
         MessageType asNowWritten = new ParquetSchemaConverter(
                         List.of(type.stored()), List.of(column.field()), false, false)

@@ -1,6 +1,7 @@
 package dev.weft.sql.tables.parquet.write;
 
 import com.google.common.io.CountingOutputStream;
+import dev.weft.sql.tables.parquet.CutTimes;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.StoredType;
 import io.airlift.units.DataSize;
@@ -61,7 +62,7 @@ final class GeneralEncoder implements Encoder {
                 converter.getPrimitiveTypes(),
                 options.setMaxRowGroupRowCount(GROUP_ROWS).build(),
                 CompressionCodec.SNAPPY,
-                "weft",
+                CutTimes.STRICT_WRITER,
                 Optional.empty(),
                 Optional.empty());
     }
