@@ -31,11 +31,30 @@ One dedicated gateway and two workers, on a machine whose load was about twice i
 
 - The plan does not say which parts are the same query, so a mend marks each use. A node of our own would not survive the copying that unrolls a recursion, so the mark is a filter that is always true. It holds a secret, or a statement could write one itself.
 - Each step of a recursion has its own copy of all steps before it. So a random walk was wrong too, with a single use.
-- A view's text is parsed for each use. A `WITH` query inside it is therefore known by its view and its place in the text, and a view by its name and the user whose rights it has.
+- A view's text is parsed for each use. A `WITH` query inside it is therefore known by its view and its place in the text, and a view by its name.
 - A model's source gets no marks. It is repeatable already, and its ties go by the names of its symbols, which a mark would change.
 - Nothing is pushed through a shared result. `NarrowSharedResults` gives it the union of the columns and conditions of its uses, so that two lookups stay lookups.
 - A cancelled stage's input ends early, and looks complete. Our first form would have let such a use win, and give the others too few rows. We found that by reading the scheduler, and never saw it. Now a stage is noted as cancelled before those below it are.
 - A wrong guess: we took the function's catalog for a formality. The first run failed, since the catalog must be a part of the transaction.
+
+## Telling uses apart
+
+The first design knew a use by its definition, its reader, and for a step of a recursion the number of steps beneath it. It lined up columns by the mark's projection. An outside check found that each of those three was wrong:
+[a query within a step](bugs/recursion-repeated-its-first-step.md) has one definition and other rows in each step, [two readers](bugs/invoker-view-had-two-results.md) get the same rows, and [unrolling merges columns](bugs/recursion-showed-another-columns-values.md).
+
+| Option | Why or why not |
+|---|---|
+| Count the steps beneath a `WITH` query too | It mends the one example, and is one more special case |
+| Share nothing within a recursion | A random walk would be wrong again |
+| A plan node of our own, and mends of Trino's copier and of its renaming of symbols | Two more mends of long methods, for what a filter can carry |
+| **A query is its definition and the marked queries that it reads, in turn** | Steps, queries within steps and masked tables all differ by what is beneath them, with no rule for any |
+
+A correlated query also belongs to the nearest query around it that is not correlated. The columns stand in the mark's filter, whose symbols a copy renames but never merges.
+A reader changes rows only through masks, so a masked table gets a mark. A table function must therefore refuse a reader, and never give another one other rows.
+
+A wrong guess: the report and we thought that a shared aggregate only had to [keep its cardinality](bugs/second-use-made-a-subquery-unsupported.md). Trino's rules want to see the aggregate itself.
+
+`RandomStatementsTest` compares statements of views, `WITH` queries and recursions with their parts, run one at a time.
 
 ## What is left
 

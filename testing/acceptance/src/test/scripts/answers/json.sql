@@ -91,3 +91,9 @@ SELECT json_value('[[1.5]]', 'lax $[0] * 2') AS unwrapped, json_value('[[1.5]]',
 > 3.0E0 | NULL | NULL | Infinity | 3
 SELECT json_value('1e999999999', 'lax $ + 1' ERROR ON ERROR);
 > ERROR: path evaluation failed: a number needs more than 2000 digits; use double() to round it
+
+-- A view can hold the wildcard of a list.
+CREATE VIEW all_elements AS SELECT j.list[*] AS elements FROM (VALUES JSON '{"list": [1, 2]}') t(j);
+SELECT * FROM all_elements;
+> elements
+> [1,2]

@@ -39,3 +39,27 @@ SELECT (SELECT count(*) FROM pairs JOIN pairs other USING (a)) + p.b AS grouped 
 GROUP BY (SELECT COUNT(*) FROM pairs JOIN pairs other USING (a)) + b;
 > grouped
 > 10
+
+-- The case of a key of JSON counts, whether it is quoted or not. That of its column does not.
+CREATE TABLE cased AS SELECT JSON '{"p": 10, "P": -3, "in": [{"q": 1, "Q": 2}]}' AS j;
+> changed: 1
+SELECT j."p".bigint() AS a, j."P".bigint() AS b, j.p AS c, j.P AS d, j."P" AS e, j."in"[0].q.bigint() AS f, j."in"[0].Q.bigint() AS g FROM cased;
+> a | b | c | d | e | f | g
+> 10 | -3 | [10] | [-3] | [-3] | 1 | 2
+SELECT sum(j.p.bigint()) AS a, sum(j.P.bigint()) AS b FROM cased;
+> a | b
+> 10 | -3
+SELECT J.p.bigint() AS a FROM cased GROUP BY j.p.bigint();
+> a
+> 10
+SELECT j."P".bigint() FROM cased GROUP BY j."p".bigint();
+> ERROR: line 1:8: 'j."P".bigint()' must be an aggregate expression or appear in GROUP BY clause
+SELECT j.P FROM cased GROUP BY j.p;
+> ERROR: line 1:8: 'j.P' must be an aggregate expression or appear in GROUP BY clause
+SELECT (SELECT * FROM JSON_TABLE('{"a": 1, "A": 2}', 'lax $' COLUMNS (a bigint))) AS upper,
+    (SELECT * FROM JSON_TABLE('{"a": 1, "A": 2}', 'lax $' COLUMNS ("a" bigint))) AS lower;
+> upper | lower
+> 2 | 1
+SELECT json_value('0', 'lax $x' PASSING 1 AS "x", 2 AS "X") AS a, json_value('0', 'lax $x' PASSING 1 AS "X", 2 AS "x") AS b;
+> a | b
+> 1 | 2

@@ -80,3 +80,8 @@ FROM (SELECT CAST(n AS decimal(38, 0)) k FROM (VALUES 1, 2, 3) x(n)) ORDER BY k;
 > 2 | 2 | 2
 > 2 | 1 | 1
 > 1 | 0 | 0
+
+-- The mean of bigints is exact too.
+SELECT DISTINCT avg(x) OVER () AS mean FROM (VALUES 9000000000000000000, 4, -9000000000000000000, 4) t(x);
+> mean
+> 2.0

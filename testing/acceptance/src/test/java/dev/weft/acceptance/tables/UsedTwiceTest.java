@@ -46,6 +46,7 @@ final class UsedTwiceTest {
             strings = {
                 "SELECT k, ROW(sum(x), avg(x), variance(x), stddev_pop(x), sum(CAST(x AS real)), max(x)) FROM lines GROUP BY 1",
                 "SELECT k, ROW(sum(x) OVER (PARTITION BY k), avg(x) OVER (PARTITION BY k ORDER BY y), rank() OVER (ORDER BY y)) FROM lines WHERE k < 9",
+                "SELECT k, avg(1700000000000000 + id * 7919) OVER (PARTITION BY k) FROM lines WHERE k < 9",
                 "SELECT DISTINCT k, CAST(y AS bigint) FROM lines",
                 "SELECT k, try(id / (k - 1)) FROM lines WHERE k < 9 ORDER BY y FETCH FIRST 3 ROWS WITH TIES"
             })
@@ -71,6 +72,7 @@ final class UsedTwiceTest {
                 "SELECT k, transform(shuffle(sequence(1, 9)), n -> n + random()) FROM lines WHERE random() < 0.01",
                 "SELECT k, id FROM lines TABLESAMPLE BERNOULLI (5)",
                 "SELECT 1, (SELECT random())",
+                "SELECT a.id, b.id FROM lines a LEFT JOIN LATERAL (SELECT id FROM lines WHERE id = a.id) b ON random() < 0.5",
                 "WITH inside AS (SELECT random() AS r) SELECT 1, r FROM inside",
                 "WITH inside AS (SELECT random() AS r) SELECT a.r, b.r FROM inside a JOIN inside b ON a.r = b.r"
             })
@@ -144,6 +146,63 @@ final class UsedTwiceTest {
                           SELECT 1, random(), 0e0 UNION ALL SELECT n + 1, here + random(), here FROM walk WHERE n < 4)
                         SELECT bool_and(before = last), count(*)
                         FROM (SELECT before, lag(here, 1, 0e0) OVER (ORDER BY n) AS last FROM walk)""")).containsExactly(List.of(true, 4L));
+    }
+
+    @Test
+    void aQueryWithinAStepReadsThatStepsRows() {
+        String walk = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT m FROM (%s) WHERE m < 5) TABLE walk";
+        for (String step : List.of(
+                "WITH next AS (SELECT n + 1 AS m FROM walk LIMIT 1) TABLE next",
+                "SELECT (WITH next AS (SELECT max_by(m, m) AS m FROM (VALUES 2, 3, 4, 5) t(m) WHERE m = n + 1) SELECT m FROM next) AS m FROM walk")) {
+            assertThat(sql.column(walk.formatted(step))).as(step).containsExactlyInAnyOrder(1, 2, 3, 4);
+        }
+    }
+
+    @Test
+    void aRecursionKeepsRepeatedColumnsInTheirPlaces() {
+        assertThat(sql.rows("""
+                        WITH RECURSIVE team(root, member, pay) AS (
+                          SELECT id, id, pay FROM (SELECT * FROM (VALUES (1, 9000), (7, 5)) t(id, pay) ORDER BY pay DESC LIMIT 1)
+                          UNION ALL SELECT root, member + 1, pay / 2 FROM team WHERE member < 2)
+                        TABLE team""")).containsExactlyInAnyOrder(List.of(1, 1, 9000), List.of(1, 2, 4500));
+    }
+
+    @Test
+    void theStagesOfSharingDoNotCountAgainstAStatement() {
+        sql.execute(
+                "CREATE TABLE links AS SELECT k, k % 5 + 100 AS j, k + 1000 AS l FROM UNNEST(sequence(0, 24)) t(k)");
+        sql.execute("""
+                CREATE VIEW latest AS SELECT k, k + 1 AS next
+                FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY l DESC) AS place FROM links WHERE k < 4) WHERE place = 1""");
+        assertThat(sql.column("""
+                        WITH RECURSIVE t(k, next, j) AS (
+                          SELECT k, next, BIGINT '0' FROM latest WHERE k = 0
+                          UNION ALL SELECT l.k, l.next, n.j FROM t JOIN latest l ON l.k = t.next JOIN links n ON n.k = l.k)
+                        SELECT j FROM t""")).containsExactlyInAnyOrder(0L, 101L, 102L, 103L);
+    }
+
+    @Test
+    void aSharedAggregateStillHasOneRow() {
+        assertThat(sql.rows("""
+                        WITH usual AS (SELECT max_by(k, k) AS most FROM lines)
+                        SELECT (SELECT most - n FROM usual), (SELECT most / n FROM usual) FROM (VALUES 4, 5) t(n)""")).containsExactlyInAnyOrder(List.of(96L, 25L), List.of(95L, 20L));
+    }
+
+    @Test
+    void chanceInTheArgumentOfATableFunctionIsDrawnOnce() {
+        sql.execute("CREATE VIEW drawn AS SELECT * FROM TABLE(sequence(random(1000000), 999999, 1000000))");
+        assertThat(sql.rows("TABLE drawn UNION TABLE drawn")).hasSize(1);
+        assertThatThrownBy(() -> sql.rows("WITH SESSION repeatable_results = true SELECT * FROM drawn"))
+                .hasMessageContaining("random()");
+    }
+
+    @Test
+    void aViewThatRunsAsItsReaderHasOneResultForAllReaders() {
+        sql.execute("CREATE VIEW lots SECURITY INVOKER AS SELECT random() AS r");
+        try (Sql bob = Sql.connect(LocalCluster.shared().jdbcUrl(0), "bob")) {
+            bob.execute("CREATE VIEW used_twice.bobs_lots AS TABLE used_twice.lots");
+        }
+        assertThat(sql.rows("TABLE lots UNION TABLE bobs_lots")).hasSize(1);
     }
 
     @Test

@@ -40,6 +40,7 @@ public final class MendingAgent implements ClassFileTransformer {
     /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
     private static final List<String> MENDING_CLASSES = List.of(
             "CalendarMends",
+            "ChanceMends",
             "CodecMends",
             "CreationMends",
             "DecimalMends",
@@ -56,8 +57,10 @@ public final class MendingAgent implements ClassFileTransformer {
             "ParquetMends",
             "PlanMends",
             "ScalarCallMends",
+            "SharingMends",
             "StageMends",
             "SyntaxMends",
+            "TextMends",
             "WindowSums");
 
     /** The packages that only the loader for attached catalogs has. It also has the classes that hold their mends. */

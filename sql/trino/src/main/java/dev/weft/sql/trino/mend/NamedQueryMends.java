@@ -6,9 +6,8 @@ import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.trino.mend.UseMark.Kind;
 import dev.weft.sql.trino.reflect.PrivateField;
-import dev.weft.sql.trino.reuse.CancelledStages;
 import io.trino.Session;
-import io.trino.execution.scheduler.PipelinedStageExecution;
+import io.trino.connector.system.GlobalSystemConnector;
 import io.trino.metadata.QualifiedObjectName;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.planner.PlanNodeIdAllocator;
@@ -36,9 +35,9 @@ public final class NamedQueryMends {
     private final SymbolAllocator symbols;
 
     private NamedQueryMends(Object planner) {
-        analysis = field(planner, "analysis");
-        ids = field(planner, "idAllocator");
-        symbols = field(planner, "symbolAllocator");
+        analysis = PrivateField.read(planner, "analysis");
+        ids = PrivateField.read(planner, "idAllocator");
+        symbols = PrivateField.read(planner, "symbolAllocator");
     }
 
     /** Gives each use a {@link UseMark}, if the statement uses anything twice. */
@@ -49,45 +48,50 @@ public final class NamedQueryMends {
     @Mend("sql/planner/RelationPlanner.visitTable")
     public static Object markUses(MethodHandle original, Object planner, Table table, Object context) throws Throwable {
         Object plan = original.invoke(planner, table, context);
+        table.getQueryPeriod().ifPresent(version -> ChanceMends.showChance(planner, plan, Stream.of(version)));
         var mends = new NamedQueryMends(planner);
         Query query = mends.analysis.getNamedQuery(table);
-        Map<NodeRef<Node>, ?> recursions = field(planner, "recursiveSubqueries");
+        Map<NodeRef<Node>, ?> recursions = PrivateField.read(planner, "recursiveSubqueries");
         if (recursions.containsKey(NodeRef.<Node>of(table))) {
             if (mends.needsMarks(planner)) {
-                mends.mark(plan, field(plan, "root"), stepMark(table));
+                mends.mark(plan, PrivateField.read(plan, "root"), stepMark(table));
             }
         } else if (query != null && mends.needsMarks(planner)) {
-            PlanNode root = field(plan, "root");
+            PlanNode root = PrivateField.read(plan, "root");
             if (mends.analysis.isExpandableQuery(query)) {
                 root = mends.markSteps(root, stepMark(mends.analysis.getRecursiveReference(query)));
             }
-            mends.mark(plan, root, mends.markOf(table, query));
+            mends.mark(
+                    plan,
+                    root,
+                    mends.isView(table) ? mends.viewMark(table) : new UseMark(Kind.WITH_QUERY, place(query)));
+        } else if (!mends.analysis.getColumnMasks(table).isEmpty() && mends.needsMarks(planner)) {
+            // Masks are all that gives two readers other rows, so they must tell the queries above them apart.
+            mends.mark(plan, PrivateField.read(plan, "root"), mends.viewMark(table));
         }
         return plan;
     }
 
-    @Fault.SameAs("NamedQueryMends.markUses")
-    @Mend("execution/scheduler/PipelinedStageExecution.cancel")
-    public static void noteCancelled(MethodHandle original, PipelinedStageExecution stage) throws Throwable {
-        CancelledStages.note(stage.getStageId(), stage.getAttemptId());
-        original.invoke(stage);
-    }
-
-    /** A repeatable query gives the same rows anyway, and its ties go by the names of its symbols, which marks would change. */
+    /**
+     * A repeatable query gives the same rows anyway, unless it reads the system's tables. Its ties go by the names of its symbols, which
+     * marks would change.
+     */
     private boolean needsMarks(Object planner) {
-        Session session = field(planner, "session");
-        Map<NodeRef<Table>, Query> uses = field(analysis, "namedQueries");
+        Session session = PrivateField.read(planner, "session");
+        Map<NodeRef<Table>, Query> uses = PrivateField.read(analysis, "namedQueries");
         long different = uses.entrySet().stream()
                 .map(use ->
                         isView(use.getKey().getNode()) ? viewName(use.getKey().getNode()) : NodeRef.of(use.getValue()))
                 .distinct()
                 .count();
-        return !session.getSystemProperty(InternalQuery.REPEATABLE, Boolean.class)
+        return (!session.getSystemProperty(InternalQuery.REPEATABLE, Boolean.class)
+                        || analysis.getTables().stream()
+                                .anyMatch(table -> table.catalogHandle().equals(GlobalSystemConnector.CATALOG_HANDLE)))
                 && (different < uses.size() || uses.values().stream().anyMatch(analysis::isExpandableQuery));
     }
 
     private boolean isView(Table use) {
-        Map<NodeRef<Table>, ?> tablesAndViews = field(analysis, "tables");
+        Map<NodeRef<Table>, ?> tablesAndViews = PrivateField.read(analysis, "tables");
         return tablesAndViews.containsKey(NodeRef.of(use));
     }
 
@@ -98,10 +102,7 @@ public final class NamedQueryMends {
                 .orElseThrow();
     }
 
-    private UseMark markOf(Table use, Query query) {
-        if (!isView(use)) {
-            return new UseMark(Kind.WITH_QUERY, place(query));
-        }
+    private UseMark viewMark(Table use) {
         QualifiedObjectName view = viewName(use);
         String masks = String.valueOf(analysis.getColumnMasks(use).size());
         return new UseMark(Kind.VIEW, List.of(view.catalogName(), view.schemaName(), view.objectName(), masks));
@@ -139,7 +140,7 @@ public final class NamedQueryMends {
     }
 
     private void mark(Object plan, PlanNode root, UseMark mark) {
-        PlanNode marked = marked(root, field(plan, "fieldMappings"), mark);
+        PlanNode marked = marked(root, PrivateField.read(plan, "fieldMappings"), mark);
         PrivateField.of(plan.getClass(), "root").set(plan, marked);
         PrivateField.of(plan.getClass(), "fieldMappings").set(plan, marked.getOutputSymbols());
     }
@@ -148,11 +149,6 @@ public final class NamedQueryMends {
         Assignments.Builder renamed = Assignments.builder();
         columns.forEach(column -> renamed.put(symbols.newSymbol(column), column.toSymbolReference()));
         return new ProjectNode(
-                ids.getNextId(), new FilterNode(ids.getNextId(), source, mark.condition()), renamed.build());
-    }
-
-    @SuppressWarnings("TypeParameterUnusedInFormals") // Reflection cannot know the type.
-    private static <T> T field(Object owner, String name) {
-        return PrivateField.<T>of(owner.getClass(), name).get(owner);
+                ids.getNextId(), new FilterNode(ids.getNextId(), source, mark.condition(columns)), renamed.build());
     }
 }

@@ -2,18 +2,32 @@ package dev.weft.sql.trino.mend;
 
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.sql.ExpressionFormatter;
+import io.trino.sql.analyzer.Analysis;
+import io.trino.sql.analyzer.FieldId;
+import io.trino.sql.analyzer.Scope;
+import io.trino.sql.jsonpath.tree.Accessor;
+import io.trino.sql.jsonpath.tree.MemberAccessor;
+import io.trino.sql.jsonpath.tree.PathNode;
+import io.trino.sql.planner.ScopeAware;
 import io.trino.sql.tree.AnchorPattern;
+import io.trino.sql.tree.ArrayWildcardSubscript;
 import io.trino.sql.tree.Corresponding;
 import io.trino.sql.tree.CreateView;
 import io.trino.sql.tree.DefaultTraversalVisitor;
 import io.trino.sql.tree.DoubleLiteral;
+import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.JoinUsing;
+import io.trino.sql.tree.JsonPathParameter;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.NodeLocation;
 import io.trino.sql.tree.Parameter;
+import io.trino.sql.tree.QueryColumn;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.RangeQuantifier;
 import io.trino.sql.tree.RowDataType;
@@ -21,24 +35,29 @@ import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.TableFunctionArgument;
 import io.trino.sql.tree.TableFunctionInvocation;
 import io.trino.sql.tree.TableFunctionTableArgument;
+import io.trino.sql.tree.ValueColumn;
 import io.trino.sql.tree.WindowSpecification;
 import io.trino.sql.tree.With;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** Mends the comparison by which Trino computes an expression or a subquery only once if a query has it twice, and the text that it stores for a view. */
 public final class SyntaxMends {
+    private static final PrivateField<Analysis> ANALYSIS = PrivateField.of(ScopeAware.class, "analysis");
+
     private SyntaxMends() {}
 
     /** @return whether the two are the same, or null if their children decide that */
     @Fault(
             is =
-                    "Two subqueries that differ only in `USING`, in `WHERE` for `HAVING`, in `RECURSIVE`, in `OVER (w)` for `OVER (PARTITION BY w)` or in a row pattern are taken for one. So are `0e0` and `-0e0`, and types of rows whose names differ in case",
+                    "Two subqueries that differ only in `USING`, in `WHERE` for `HAVING`, in `RECURSIVE`, in `OVER (w)` for `OVER (PARTITION BY w)` or in a row pattern are taken for one. So are `0e0` and `-0e0`, and types of rows or keys of JSON that differ in case",
             cure = "These parts are compared too",
             test = "lookalikes")
     @Mend("sql/planner/ScopeAware.scopeAwareComparison")
@@ -47,9 +66,61 @@ public final class SyntaxMends {
             // Trino fails to compare these at all.
             return left.equals(right);
         }
+        Analysis analysis = ANALYSIS.get(comparer);
         return Objects.equals(overlookedPartOf(left), overlookedPartOf(right))
+                        && jsonKeysOf(left, analysis).equals(jsonKeysOf(right, analysis))
                 ? (Boolean) original.invoke(comparer, left, right)
                 : Boolean.FALSE;
+    }
+
+    /** The keys that an expression such as {@code j.a.b} looks up. They are written as names, but their case counts. A wildcard is empty. */
+    private static List<Optional<String>> jsonKeysOf(Node node, Analysis analysis) {
+        List<Optional<String>> keys = new ArrayList<>();
+        if (node instanceof Expression expression) {
+            analysis.getJsonSimplifiedAccessor(expression).ifPresent(accessor -> {
+                for (PathNode path = accessor.pathAnalysis().getPath().getRoot();
+                        path instanceof Accessor step;
+                        path = step.getBase()) {
+                    if (step instanceof MemberAccessor member) {
+                        keys.add(member.getKey());
+                    }
+                }
+            });
+        }
+        return keys;
+    }
+
+    @Fault(
+            is = "`j.list[*]` cannot be written back as text, so it fails in a view and in a prepared statement",
+            cure = "It is written",
+            test = "json")
+    @Mend("sql/ExpressionFormatter$Formatter.visitExpression")
+    public static String formatWildcard(MethodHandle original, Object formatter, Expression expression, Void context)
+            throws Throwable {
+        return expression instanceof ArrayWildcardSubscript all
+                ? ((ExpressionFormatter.Formatter) formatter).process(all.getBase(), context) + "[*]"
+                : (String) original.invoke(formatter, expression, context);
+    }
+
+    @Fault(
+            is =
+                    "`j.key.bigint()` passes for a function without arguments, so nothing checks that `j` is among the keys of `GROUP BY`",
+            cure = "It is checked",
+            test = "lookalikes")
+    @Mend("sql/analyzer/AggregationAnalyzer$Visitor.visitFunctionCall")
+    public static Boolean isTheSameThroughoutAGroup(
+            MethodHandle original, Object visitor, FunctionCall call, Void context) throws Throwable {
+        Object groups = PrivateField.read(visitor, "this$0");
+        Optional<FieldId> json = PrivateField.<Analysis>read(groups, "analysis")
+                .getJsonSimplifiedAccessor(call)
+                .map(accessor -> accessor.column().getFieldId());
+        if (json.isEmpty()) {
+            return (Boolean) original.invoke(visitor, call, context);
+        }
+        return !json.get()
+                        .getRelationId()
+                        .equals(PrivateField.<Scope>read(groups, "sourceScope").getRelationId())
+                || PrivateField.<Set<FieldId>>read(groups, "groupingFields").contains(json.get());
     }
 
     /** What tells nodes of one kind apart although neither Trino's comparison nor a list of their children shows it. */
@@ -62,6 +133,9 @@ public final class SyntaxMends {
             case AnchorPattern anchor -> anchor.getType();
             case RangeQuantifier range -> range.getAtLeast().isPresent();
             case WindowSpecification window -> window.getExistingWindowName().isPresent();
+            case ValueColumn column -> column.getName().getCanonicalValue();
+            case QueryColumn column -> column.getName().getCanonicalValue();
+            case JsonPathParameter parameter -> parameter.getName().getCanonicalValue();
             // A row's type has a name in small letters unless it was quoted, but the comparison takes it for capitals.
             case RowDataType.Field field ->
                 field.getName()

@@ -2,6 +2,7 @@ package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import com.google.common.collect.Streams;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.sql.ir.Booleans;
@@ -9,6 +10,8 @@ import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IsNull;
 import io.trino.sql.ir.Logical;
+import io.trino.sql.ir.Reference;
+import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.plan.FilterNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
@@ -18,14 +21,15 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Says in a plan that has yet to be optimized where a {@code WITH} query or a view is used. The mark is a projection of its columns,
- * in their order, over a filter that is always true. Unlike a node of our own, those survive the copies that unroll a recursion.
+ * Says in a plan that has yet to be optimized where a {@code WITH} query or a view is used. The mark is a projection over a
+ * filter that is always true. Unlike a node of our own, those survive the copies that unroll a recursion. A copy merges the equal columns
+ * of a projection, so it is the filter that lists the query's columns.
  *
  * @param name the same for all uses. That of a {@code WITH} query is unique only within the text that defines it
  */
 public record UseMark(Kind kind, List<String> name) {
     public enum Kind {
-        /** Its name is the catalog, the schema and the view. */
+        /** A view, or a table that has masks. Its name is the catalog, the schema, its own, and the number of masks. */
         VIEW,
         WITH_QUERY,
         /** The rows that one step of a recursive query adds. All steps have the same name. */
@@ -35,12 +39,16 @@ public record UseMark(Kind kind, List<String> name) {
     /** Keeps a statement's own conditions from passing for marks. */
     private static final String SECRET = UUID.randomUUID().toString();
 
-    Expression condition() {
+    Expression condition(List<Symbol> columns) {
         Stream<Expression> texts = Stream.concat(Stream.of(SECRET, kind.name()), name.stream())
                 .map(text -> new IsNull(new Constant(VARCHAR, Slices.utf8Slice(text))));
         return new Logical(
                 Logical.Operator.OR,
-                Stream.concat(texts, Stream.of(Booleans.TRUE)).toList());
+                Streams.concat(
+                                Stream.of(Booleans.TRUE),
+                                texts,
+                                columns.stream().map(column -> new IsNull(column.toSymbolReference())))
+                        .toList());
     }
 
     public static Optional<UseMark> at(PlanNode node) {
@@ -62,5 +70,15 @@ public record UseMark(Kind kind, List<String> name) {
     /** The plan of the query that a mark stands on. */
     public static PlanNode below(PlanNode mark) {
         return mark.getSources().getFirst().getSources().getFirst();
+    }
+
+    /** The query's columns, in their order. One symbol may stand for several. */
+    public static List<Symbol> columns(PlanNode mark) {
+        return ((FilterNode) mark.getSources().getFirst())
+                .getPredicate().children().stream()
+                        .flatMap(term -> term instanceof IsNull(Reference column)
+                                ? Stream.of(Symbol.from(column))
+                                : Stream.empty())
+                        .toList();
     }
 }

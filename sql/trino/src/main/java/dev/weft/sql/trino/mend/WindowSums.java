@@ -11,6 +11,7 @@ import io.trino.operator.aggregation.BigintAverageAggregations;
 import io.trino.operator.aggregation.BigintSumAggregation;
 import io.trino.operator.aggregation.DoubleAverageAggregations;
 import io.trino.operator.aggregation.DoubleSumAggregation;
+import io.trino.operator.aggregation.ParametricAggregationImplementation;
 import io.trino.operator.aggregation.RealAverageAggregation;
 import io.trino.operator.aggregation.RealSumAggregation;
 import io.trino.spi.StandardErrorCode;
@@ -30,12 +31,12 @@ import java.util.function.Supplier;
  */
 public final class WindowSums {
     private static final Map<Class<?>, Class<? extends WindowAccumulator>> OURS = Map.of(
-            DoubleSumAggregation.DoubleSumWindowAccumulator.class, SumOfDoubles.class,
-            DoubleAverageAggregations.DoubleAverageWindowAccumulator.class, AverageOfDoubles.class,
-            RealSumAggregation.RealSumWindowAccumulator.class, SumOfReals.class,
-            RealAverageAggregation.RealAverageWindowAccumulator.class, AverageOfReals.class,
-            BigintSumAggregation.LongSumWindowAccumulator.class, SumOfBigints.class,
-            BigintAverageAggregations.LongAverageWindowAccumulator.class, AverageOfBigints.class);
+            DoubleSumAggregation.class, SumOfDoubles.class,
+            DoubleAverageAggregations.class, AverageOfDoubles.class,
+            RealSumAggregation.class, SumOfReals.class,
+            RealAverageAggregation.class, AverageOfReals.class,
+            BigintSumAggregation.class, SumOfBigints.class,
+            BigintAverageAggregations.class, AverageOfBigints.class);
 
     private WindowSums() {}
 
@@ -44,9 +45,10 @@ public final class WindowSums {
             cure = "`WindowSums` are exact",
             test = "windows")
     @Mend("operator/aggregation/ParametricAggregationImplementation.getWindowAccumulator")
-    public static Optional<?> accumulator(MethodHandle original, Object aggregate) throws Throwable {
-        return ((Optional<?>) original.invoke(aggregate))
-                .map(trinos -> OURS.containsKey(trinos) ? OURS.get(trinos) : trinos);
+    public static Optional<?> accumulator(MethodHandle original, ParametricAggregationImplementation aggregate)
+            throws Throwable {
+        Class<?> ours = OURS.get(aggregate.getDefinitionClass());
+        return ours != null ? Optional.of(ours) : (Optional<?>) original.invoke(aggregate);
     }
 
     /** Trino makes an accumulator from its class alone, so there is a class for each aggregate. */

@@ -2,34 +2,25 @@ package dev.weft.sql.trino.plan;
 
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
-import com.google.common.collect.Sets;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.sql.trino.mend.UseMark;
+import dev.weft.sql.trino.plan.RepeatedUses.Repeat;
 import dev.weft.sql.trino.reuse.SharedResultHandle;
 import dev.weft.sql.trino.reuse.SharedResults;
 import io.trino.Session;
 import io.trino.connector.system.GlobalSystemConnector;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.metadata.Metadata;
-import io.trino.metadata.ViewDefinition;
 import io.trino.spi.TrinoException;
-import io.trino.spi.security.Identity;
-import io.trino.sql.planner.Symbol;
-import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.optimizations.PlanOptimizer.Context;
 import io.trino.sql.planner.plan.AggregationNode;
-import io.trino.sql.planner.plan.ApplyNode;
-import io.trino.sql.planner.plan.CorrelatedJoinNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.PlanNodeId;
 import io.trino.sql.planner.plan.ProjectNode;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Gives a {@code WITH} query or a view that a statement uses twice one result. If the query is {@linkplain Steadiness steady}, its
@@ -49,14 +40,7 @@ public final class OneResult implements PlanOptimizer {
 
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
-        Session session = context.session();
-        Map<PlanNodeId, Integer> repeated = RepeatedUses.in(
-                plan,
-                session.getUser(),
-                view -> metadata.getView(session, view)
-                        .flatMap(ViewDefinition::getRunAsIdentity)
-                        .map(Identity::getUser));
-        PlanNode settled = new Settling(repeated, context).settle(plan, Set.of());
+        PlanNode settled = PlanRewrite.bottomUp(plan, new Settling(RepeatedUses.in(plan), context)::settle);
         return PlanRewrite.bottomUp(
                 settled,
                 node -> UseMark.at(node).isPresent() ? node.replaceChildren(List.of(UseMark.below(node))) : node);
@@ -64,31 +48,23 @@ public final class OneResult implements PlanOptimizer {
 
     /** Settles the innermost uses first. To the query around it, a use that has been settled is as good as a table. */
     private final class Settling {
-        private final Map<PlanNodeId, Integer> repeated;
+        private final Map<PlanNodeId, Repeat> repeated;
         private final Context context;
 
-        Settling(Map<PlanNodeId, Integer> repeated, Context context) {
+        Settling(Map<PlanNodeId, Repeat> repeated, Context context) {
             this.repeated = repeated;
             this.context = context;
         }
 
-        /** @param outer the columns of the queries around the node, to which it may refer if it is in a subquery */
-        PlanNode settle(PlanNode node, Set<Symbol> outer) {
-            List<PlanNode> sources = new ArrayList<>();
-            for (PlanNode source : node.getSources()) {
-                sources.add(settle(source, sources.isEmpty() ? outer : Sets.union(outer, correlationOf(node))));
+        PlanNode settle(PlanNode node) {
+            Repeat repeat = repeated.get(node.getId());
+            if (repeat == null) {
+                return node;
             }
-            PlanNode rewritten = sources.equals(node.getSources()) ? node : node.replaceChildren(sources);
-            Integer number = repeated.get(node.getId());
-            if (number == null) {
-                return rewritten;
+            if (isSteady(UseMark.below(node))) {
+                return node.replaceChildren(List.of(exact(node.getSources().getFirst())));
             }
-            PlanNode query = UseMark.below(rewritten);
-            if (isSteady(query)) {
-                return rewritten.replaceChildren(
-                        List.of(exact(rewritten.getSources().getFirst())));
-            }
-            if (!Collections.disjoint(SymbolsExtractor.extractUnique(query), outer)) {
+            if (repeat.isCorrelated()) {
                 throw new TrinoException(
                         NOT_SUPPORTED,
                         "A WITH query that is used twice cannot both refer to an outer query and depend on chance or on the order of rows, since it would have two results; move it out of the subquery");
@@ -97,8 +73,7 @@ public final class OneResult implements PlanOptimizer {
             // Asking for a catalog makes it a part of the statement's transaction, as that of a function must be.
             metadata.getCatalogHandle(session, GlobalSystemConnector.NAME);
             dispatcher.get().getQueryTracker().tryGetQuery(session.getQueryId()).ifPresent(shared::expect);
-            return SharedUse.of(
-                    (ProjectNode) rewritten.replaceChildren(List.of(query)), new SharedResultHandle(number), session);
+            return SharedUse.of((ProjectNode) node, new SharedResultHandle(repeat.number()), context);
         }
 
         private boolean isSteady(PlanNode node) {
@@ -116,14 +91,6 @@ public final class OneResult implements PlanOptimizer {
                     ? new OrderAggregateResults(new Twins(metadata))
                             .rewrite(new MakeAggregatesExact(metadata).exact(groups), context)
                     : rewritten;
-        }
-
-        private static Set<Symbol> correlationOf(PlanNode node) {
-            return switch (node) {
-                case ApplyNode apply -> Set.copyOf(apply.getCorrelation());
-                case CorrelatedJoinNode join -> Set.copyOf(join.getCorrelation());
-                default -> Set.of();
-            };
         }
     }
 }

@@ -2,93 +2,114 @@ package dev.weft.sql.trino.plan;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import dev.weft.sql.trino.mend.UseMark;
-import io.trino.metadata.QualifiedObjectName;
-import io.trino.sql.planner.optimizations.PlanNodeSearcher;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.SymbolsExtractor;
+import io.trino.sql.planner.plan.ApplyNode;
+import io.trino.sql.planner.plan.CorrelatedJoinNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.PlanNodeId;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
 
-/** Finds the {@link UseMark}s of a plan that stand on the same query. */
+/**
+ * Finds the {@link UseMark}s of a plan that stand on the same query. Two uses do if they have the same definition and read the same
+ * queries in turn. So the copies that unroll a recursion are told apart by the steps beneath them.
+ */
 final class RepeatedUses {
     /**
-     * What makes two uses the same query.
-     *
-     * @param text the view whose text defines a {@code WITH} query, if the statement itself does not
-     * @param user whose rights a view reads with
-     * @param step how many steps of the same recursion come before
+     * @param number is the same for all uses of one query
+     * @param isCorrelated whether the query refers to the rows of one around it
      */
-    private record Query(UseMark mark, Optional<Query> text, String user, long step) {}
-
-    /** @param within the nearest marked query around it */
-    private record Use(PlanNodeId mark, Optional<Query> within) {}
-
-    private final Function<QualifiedObjectName, Optional<String>> owners;
-    private final ListMultimap<Query, Use> uses = LinkedListMultimap.create();
-
-    private RepeatedUses(Function<QualifiedObjectName, Optional<String>> owners) {
-        this.owners = owners;
-    }
+    record Repeat(int number, boolean isCorrelated) {}
 
     /**
-     * Returns a number for the mark of each repeated use, which is the same for those of one query.
-     *
-     * @param owners gives the user as whom a view runs, unless it runs as its reader
+     * @param view the one whose text has the definition, if the statement itself does not
+     * @param inputs the numbers of the marked queries that it reads
      */
-    static Map<PlanNodeId, Integer> in(
-            PlanNode plan, String user, Function<QualifiedObjectName, Optional<String>> owners) {
-        var found = new RepeatedUses(owners);
-        found.collect(plan, Optional.empty(), Optional.empty(), user);
-        Map<PlanNodeId, Integer> numbers = new HashMap<>();
-        for (Collection<Use> same : found.uses.asMap().values()) {
+    private record Query(UseMark mark, Optional<UseMark> view, List<Integer> inputs) {}
+
+    private record Use(PlanNodeId mark, int query, boolean isCorrelated, List<Use> inputs) {}
+
+    /** @param outerRows for a correlated query, the nearest around it that is not. It has other rows in each of those */
+    private record Result(int query, Optional<Integer> outerRows) {}
+
+    private record Place(Use use, Optional<Result> within) {}
+
+    private final Map<Query, Integer> queries = new HashMap<>();
+    private final ListMultimap<Result, Place> places = LinkedListMultimap.create();
+
+    private RepeatedUses() {}
+
+    /** The repeated uses, by their marks. */
+    static Map<PlanNodeId, Repeat> in(PlanNode plan) {
+        var found = new RepeatedUses();
+        found.usesIn(plan, Optional.empty(), Set.of()).forEach(use -> found.place(use, Optional.empty()));
+        Map<PlanNodeId, Repeat> repeats = new HashMap<>();
+        for (Collection<Place> same : found.places.asMap().values()) {
             if (same.size() > 1 && !found.areOneEachOfAnother(same)) {
-                int number = numbers.size();
-                same.forEach(use -> numbers.put(use.mark(), number));
+                int number = repeats.size();
+                same.forEach(place -> repeats.put(
+                        place.use().mark(), new Repeat(number, place.use().isCorrelated())));
             }
         }
-        return numbers;
+        return repeats;
     }
 
-    private void collect(PlanNode node, Optional<Query> within, Optional<Query> text, String user) {
+    /** @param outer the columns of the queries around the node, to which it may refer if it is in a subquery */
+    private List<Use> usesIn(PlanNode node, Optional<UseMark> view, Set<Symbol> outer) {
         UseMark mark = UseMark.at(node).orElse(null);
         if (mark == null) {
-            node.getSources().forEach(source -> collect(source, within, text, user));
-            return;
+            List<Use> uses = new ArrayList<>();
+            Set<Symbol> visible = outer;
+            for (PlanNode source : node.getSources()) {
+                uses.addAll(usesIn(source, view, visible));
+                visible = withCorrelationOf(node, outer);
+            }
+            return uses;
         }
-        PlanNode below = UseMark.below(node);
-        Query query = switch (mark.kind()) {
-            case VIEW ->
-                new Query(mark, Optional.empty(), owners.apply(viewOf(mark)).orElse(user), 0);
-            case WITH_QUERY -> new Query(mark, text, user, 0);
-            case RECURSION_STEP -> new Query(mark, text, user, steps(below, mark));
+        boolean isView = mark.kind() == UseMark.Kind.VIEW;
+        List<Use> inputs = usesIn(UseMark.below(node), isView ? Optional.of(mark) : view, outer);
+        var query = new Query(
+                mark,
+                isView ? Optional.empty() : view,
+                inputs.stream().map(Use::query).toList());
+        boolean isCorrelated = !outer.isEmpty() && !Collections.disjoint(SymbolsExtractor.extractUnique(node), outer);
+        return List.of(
+                new Use(node.getId(), queries.computeIfAbsent(query, _ -> queries.size()), isCorrelated, inputs));
+    }
+
+    private static Set<Symbol> withCorrelationOf(PlanNode node, Set<Symbol> outer) {
+        return switch (node) {
+            case ApplyNode apply -> Sets.union(outer, Set.copyOf(apply.getCorrelation()));
+            case CorrelatedJoinNode join -> Sets.union(outer, Set.copyOf(join.getCorrelation()));
+            default -> outer;
         };
-        uses.put(query, new Use(node.getId(), within));
-        collect(below, Optional.of(query), mark.kind() == UseMark.Kind.VIEW ? Optional.of(query) : text, query.user());
     }
 
-    private static QualifiedObjectName viewOf(UseMark mark) {
-        return new QualifiedObjectName(
-                mark.name().get(0), mark.name().get(1), mark.name().get(2));
-    }
-
-    private static long steps(PlanNode plan, UseMark mark) {
-        return PlanNodeSearcher.searchFrom(plan)
-                .where(node -> UseMark.at(node).equals(Optional.of(mark)))
-                .findAll()
-                .size();
+    private void place(Use use, Optional<Result> within) {
+        var result = new Result(
+                use.query(),
+                within.filter(_ -> use.isCorrelated())
+                        .map(around -> around.outerRows().orElse(around.query())));
+        places.put(result, new Place(use, within));
+        use.inputs().forEach(input -> place(input, Optional.of(result)));
     }
 
     /** A query that is repeated only because the one around it is, is left to that one, which seldom has more rows. */
-    private boolean areOneEachOfAnother(Collection<Use> same) {
-        List<Optional<Query>> around = same.stream().map(Use::within).distinct().toList();
+    private boolean areOneEachOfAnother(Collection<Place> same) {
+        List<Optional<Result>> around =
+                same.stream().map(Place::within).distinct().toList();
         return around.size() == 1
                 && around.getFirst()
-                        .filter(outer -> uses.get(outer).size() == same.size())
+                        .filter(outer -> places.get(outer).size() == same.size())
                         .isPresent();
     }
 }

@@ -1,14 +1,15 @@
 package dev.weft.sql.trino.plan;
 
 import com.google.common.collect.Streams;
+import dev.weft.sql.trino.mend.UseMark;
 import dev.weft.sql.trino.reuse.SharedResultHandle;
-import io.trino.Session;
 import io.trino.connector.system.GlobalSystemConnector;
 import io.trino.connector.system.GlobalSystemTransactionHandle;
 import io.trino.cost.PlanNodeStatsEstimate;
 import io.trino.cost.StatsProvider;
 import io.trino.metadata.TableFunctionHandle;
 import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.Assignments;
 import io.trino.sql.planner.plan.DataOrganizationSpecification;
 import io.trino.sql.planner.plan.PlanNode;
@@ -25,21 +26,28 @@ import java.util.Set;
  * on the gateway, and moves no filter, limit or projection through it.
  */
 record SharedUse(TableFunctionProcessorNode node) {
-    /** @param mark a projection that gives the result's columns new symbols, straight from the query's plan */
-    static PlanNode of(ProjectNode mark, SharedResultHandle result, Session session) {
+    /** Puts a use in the place of a {@link UseMark}. */
+    static PlanNode of(ProjectNode mark, SharedResultHandle result, PlanOptimizer.Context context) {
         var handle = new TableFunctionHandle(
                 GlobalSystemConnector.CATALOG_HANDLE,
                 result,
-                new GlobalSystemTransactionHandle(session.getRequiredTransactionId()));
-        List<Symbol> inputs =
-                mark.getAssignments().expressions().stream().map(Symbol::from).toList();
-        return function(mark.getId(), handle, mark.getSource(), inputs, mark.getOutputSymbols());
+                new GlobalSystemTransactionHandle(context.session().getRequiredTransactionId()));
+        List<Symbol> inputs = UseMark.columns(mark);
+        List<Symbol> outputs =
+                inputs.stream().map(context.symbolAllocator()::newSymbol).toList();
+        Assignments.Builder columns = Assignments.builder();
+        mark.getAssignments()
+                .forEach((column, input) -> columns.put(
+                        column, outputs.get(inputs.indexOf(Symbol.from(input))).toSymbolReference()));
+        return new ProjectNode(
+                mark.getId(),
+                function(context.idAllocator().getNextId(), handle, UseMark.below(mark), inputs, outputs),
+                columns.build());
     }
 
     static Optional<SharedUse> at(PlanNode node) {
-        return node instanceof TableFunctionProcessorNode function
-                        && function.getHandle().functionHandle() instanceof SharedResultHandle
-                ? Optional.of(new SharedUse(function))
+        return SharedResultHandle.isUsedBy(node)
+                ? Optional.of(new SharedUse((TableFunctionProcessorNode) node))
                 : Optional.empty();
     }
 

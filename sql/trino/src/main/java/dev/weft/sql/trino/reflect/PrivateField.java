@@ -30,4 +30,10 @@ public record PrivateField<T>(Field field) {
             throw new IllegalStateException(e);
         }
     }
+
+    /** Reads a field that the object's own class declares. */
+    @SuppressWarnings("TypeParameterUnusedInFormals") // Reflection cannot know the type.
+    public static <T> T read(Object owner, String name) {
+        return PrivateField.<T>of(owner.getClass(), name).get(owner);
+    }
 }
