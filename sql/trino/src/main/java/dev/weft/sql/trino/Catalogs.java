@@ -4,6 +4,8 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.common.collect.ImmutableList;
 import dev.weft.sql.tables.connector.WeftConnector;
+import io.trino.connector.ConnectorServicesProvider;
+import io.trino.connector.InMemoryCatalogStore;
 import io.trino.metadata.CatalogManager;
 import io.trino.plugin.memory.MemoryPlugin;
 import io.trino.plugin.tpcds.TpcdsPlugin;
@@ -15,6 +17,7 @@ import io.trino.spi.connector.Connector;
 import io.trino.spi.connector.ConnectorContext;
 import io.trino.spi.connector.ConnectorFactory;
 import io.trino.spi.connector.ConnectorName;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -49,13 +52,20 @@ record Catalogs(Function<ConnectorContext, Connector> weft) implements Plugin {
                 .build();
     }
 
-    /** Creates the catalogs on a gateway. Workers create a catalog when their first task for it arrives. */
+    /** Creates the catalogs on a gateway. */
     static void create(CatalogManager catalogs) {
         Stream.concat(
                         Stream.of(WeftConnector.NAME, "tpch", "tpcds"),
                         MEMORY_SIZE.stream().map(_ -> MEMORY))
                 .forEach(name ->
                         catalogs.createCatalog(new CatalogName(name), new ConnectorName(name), Map.of(), false));
+    }
+
+    /** A worker creates the other catalogs when their first task arrives, but it merges tables' files without any task. */
+    static void createOnWorker(ConnectorServicesProvider catalogs) {
+        catalogs.ensureCatalogsLoaded(List.of(new InMemoryCatalogStore()
+                .createCatalogProperties(
+                        new CatalogName(WeftConnector.NAME), new ConnectorName(WeftConnector.NAME), Map.of())));
     }
 
     private record Factory(String name, Function<ConnectorContext, Connector> connector) implements ConnectorFactory {

@@ -171,6 +171,8 @@ public final class SqlEngine implements AutoCloseable {
                     BackgroundLoop.start("attached-commits", () -> REMOVAL_INTERVAL, attachedCommits::removeEnded));
             commands.gatewayStarted(engine.part(DispatchManager.class), engine.part(Admission.class));
             extensions.forEach(extension -> extension.gatewayStarted(engine.queries()));
+        } else {
+            Catalogs.createOnWorker(engine.part(ConnectorServicesProvider.class));
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
         engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new SystemGuard(access)));

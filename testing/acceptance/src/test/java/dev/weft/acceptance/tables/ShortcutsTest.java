@@ -349,6 +349,17 @@ class ShortcutsTest {
     }
 
     @Test
+    void aCallOfFailFailsOnTheShortPathToo() {
+        SoftAssertions.assertSoftly(softly -> {
+            for (String form : List.of(
+                    "SELECT coalesce(nullif(name, 'item 2'), fail('no name')) FROM items WHERE id = $",
+                    "SELECT CASE kind WHEN 1 THEN name ELSE fail('kind ' || name) END FROM items WHERE id = $")) {
+                compare(softly, form, List.of("1", "2", "8", "3"));
+            }
+        });
+    }
+
+    @Test
     void oneWhoWaitsCanCancelAndCanAskTwice() {
         String sql = JOIN.formatted(31);
         JsonNode first = sharing.post(sql);

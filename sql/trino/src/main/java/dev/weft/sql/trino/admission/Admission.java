@@ -317,6 +317,16 @@ public final class Admission {
         }
     }
 
+    /** Says that a statement waits for the answer of an equal one. While that one runs, this is no wait for a slot. */
+    public synchronized void follows(QueryId follower, QueryId leader) {
+        if (find(leader)
+                .flatMap(statement -> statement.query)
+                .filter(Admission::hasStarted)
+                .isPresent()) {
+            find(follower).ifPresent(statement -> statement.waitingRounds = 0);
+        }
+    }
+
     private FairQueue.Ticket join(OpenStatement statement, Lane lane) {
         leaveLane(statement);
         statement.lane = lane;

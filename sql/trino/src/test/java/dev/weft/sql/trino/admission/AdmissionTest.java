@@ -8,6 +8,8 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.testkit.MemoryCluster;
+import io.trino.dispatcher.DispatchQuery;
+import io.trino.execution.QueryState;
 import io.trino.spi.QueryId;
 import java.util.Collections;
 import java.util.List;
@@ -61,6 +63,27 @@ final class AdmissionTest {
                 .hasMessageContaining("The catalog is unavailable");
         // One that has its slot goes on, since it may need no catalog.
         admission.throwVerdict(listings.getFirst());
+    }
+
+    @Test
+    void waitingForAnEqualStatementThatRunsIsNoWaitForASlot() {
+        QueryId running = listings.get(0);
+        QueryId follower = listings.get(1);
+        QueryId queued = listings.get(2);
+        QueryId followerOfQueued = listings.get(3);
+        listings.subList(0, 4).forEach(id -> admission.register(admission.open("ann", 0), id));
+        admission.track(Reflection.newProxy(DispatchQuery.class, (_, method, _) -> switch (method.getName()) {
+            case "getQueryId" -> running;
+            case "getState" -> QueryState.RUNNING;
+            default -> null;
+        }));
+        for (int seconds = 0; seconds < 130; seconds++) {
+            admission.follows(follower, running);
+            admission.follows(followerOfQueued, queued);
+            sweep(10);
+        }
+        admission.throwVerdict(follower);
+        assertThatThrownBy(() -> admission.throwVerdict(followerOfQueued)).hasMessageContaining("Waited two minutes");
     }
 
     @Test

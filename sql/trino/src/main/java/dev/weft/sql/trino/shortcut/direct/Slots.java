@@ -10,13 +10,11 @@ import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.ExpressionRewriter;
 import io.trino.sql.ir.ExpressionTreeRewriter;
-import io.trino.sql.ir.IrUtils;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.Symbol;
 import io.trino.type.UnknownType;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,15 +54,14 @@ final class Slots {
                                 || !call.function().name().functionName().equals("fail")) {
                             return null;
                         }
-                        return IrUtils.preOrder(call)
-                                .flatMap(part ->
-                                        part instanceof Constant constant && constant.value() instanceof Slice text
-                                                ? Stream.of(text.toStringUtf8())
-                                                : Stream.<String>empty())
-                                .filter(name -> name.startsWith(MARK))
-                                .findFirst()
-                                .map(name -> new Reference(cast.type(), name))
-                                .orElse(null);
+                        Expression message = call.arguments().getFirst();
+                        while (message instanceof Cast widened) {
+                            message = widened.expression();
+                        }
+                        return message instanceof Constant(var _, Slice text)
+                                        && text.toStringUtf8().startsWith(MARK)
+                                ? new Reference(cast.type(), text.toStringUtf8())
+                                : null;
                     }
                 },
                 planned);

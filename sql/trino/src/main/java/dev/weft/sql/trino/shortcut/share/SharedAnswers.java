@@ -169,6 +169,9 @@ public final class SharedAnswers {
                 review(computation.question);
             }
         }
+        for (Follower follower : waiting.values()) {
+            awaitedBy(follower).forEach(computation -> admission.follows(follower.asker.id(), computation.asker.id()));
+        }
         finished.cleanUp();
         rights.cleanUp();
     }
