@@ -1,7 +1,7 @@
 # What checks the other promises
 
 The outside checker judges 67 of [the first 120 promises](promises.md) from what its clients saw. These are the other 53, each with what covers it instead. Rules and faults are those of `weft faults`;
-the rest is in the suite, whose one short run of `weft faults` has none of the options or faults that are named here. A promise that an [open bug](../docs/known-issues.md) breaks is covered only apart from that bug.
+the rest is in the suite, whose one short run of `weft faults` has none of the options or faults that are named here. A promise that an [open bug](../README.md#known-issues) breaks is covered only apart from that bug.
 
 | | Covered by | Not covered |
 |---|---|---|

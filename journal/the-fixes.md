@@ -36,7 +36,7 @@ In the same time, no kill, pause, cut or lost disk on real processes cost a conf
 
 For none of these do we know a complete fix, short of taking a feature away.
 
-Besides them and the hole, 20 bugs cost time, space or availability, and the [known issues](../docs/known-issues.md) say what to do about each. For about half of them no fix was tried, for want of time or of real machines to tune one on; their files say which.
+Besides them and the hole, 20 bugs cost time, space or availability, and the [known issues](../README.md#known-issues) say what to do about each. For about half of them no fix was tried, for want of time or of real machines to tune one on; their files say which.
 One is an outside reproduction that we left on purpose: [a gateway that restarts while another is down](bugs/restart-with-a-gateway-down-stops-the-catalog.md) waits, since it might have an old disk.
 
 A fix does not repair what its bug had already stored. [The page on upgrading](../docs/upgrading.md) says which tables to check, and which models to create again.

@@ -1,8 +1,6 @@
 package dev.weft.acceptance.documents;
 
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.partitioningBy;
-import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,7 +18,8 @@ final class ReferencesTest {
     private static final String BUGS = "journal/bugs";
     private static final Pattern BUG_LINK = Pattern.compile("]\\((?:\\.\\./)?" + BUGS + "/([a-z0-9-]+)\\.md\\)");
     private static final Pattern KNOWN_BUG = Pattern.compile("@KnownBug\\(\\s*value = \"([^\"]+)\"");
-    private static final Pattern GRAVE = Pattern.compile("Class:\\*\\* (LOSS|WRONG|HOLE)");
+    private static final List<String> WORST_FIRST = List.of("LOSS", "WRONG", "HOLE", "CRASH", "HANG", "PROMISE");
+    private static final Pattern BUG_CLASS = Pattern.compile("Class:\\*\\* (" + String.join("|", WORST_FIRST) + ")");
     private static final Pattern COMMIT = Pattern.compile("\\b(?=\\d*[a-f])(?=[a-f]*\\d)([0-9a-f]{7,8})\\b");
     private static final Pattern WORD = Pattern.compile("(\\S+)");
     private static final Pattern LINK = Pattern.compile("]\\((?!\\w+:)([^)\\s]+)\\)");
@@ -76,25 +75,21 @@ final class ReferencesTest {
 
     @Test
     void eachOpenBugHasATestThatShowsItAndALineAmongTheKnownIssues() throws IOException {
-        Map<Boolean, List<String>> openByGravity = Document.in(BUGS).stream()
+        Map<String, Integer> gravityOfOpen = Document.in(BUGS).stream()
                 .filter(bug -> bug.text().contains("**State:** open"))
-                .collect(partitioningBy(
-                        bug -> !bug.find(GRAVE).isEmpty(),
-                        mapping(bug -> bug.path().getFileName().toString().replace(".md", ""), toList())));
+                .collect(toMap(
+                        bug -> bug.path().getFileName().toString().replace(".md", ""),
+                        bug -> WORST_FIRST.indexOf(bug.find(BUG_CLASS).getFirst())));
         List<String> shown = sources().stream()
                 .flatMap(source -> new Document(source).find(KNOWN_BUG).stream())
                 .toList();
 
-        assertThat(shown)
-                .as("the tests that are expected to fail")
-                .hasSameElementsAs(
-                        openByGravity.values().stream().flatMap(List::stream).toList());
+        assertThat(shown).as("the tests that are expected to fail").hasSameElementsAs(gravityOfOpen.keySet());
         assertThat(new Document(Path.of("README.md")).find(BUG_LINK))
-                .as("the README's known issues, which can lose data or give a wrong answer")
-                .containsExactlyInAnyOrderElementsOf(openByGravity.get(true));
-        assertThat(new Document(Path.of("docs/known-issues.md")).find(BUG_LINK))
-                .as("the other known issues")
-                .containsExactlyInAnyOrderElementsOf(openByGravity.get(false));
+                .as("the README's known issues")
+                .containsExactlyInAnyOrderElementsOf(gravityOfOpen.keySet())
+                .map(gravityOfOpen::get)
+                .isSorted();
     }
 
     /** History belongs in the changelog and the journal. */
