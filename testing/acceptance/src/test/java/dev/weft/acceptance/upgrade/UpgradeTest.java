@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.FieldSource;
  * {@code src/test/upgrade/README.md} says how they were made.
  */
 final class UpgradeTest {
-    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73");
+    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73", "377fade0");
 
     @TempDir
     private Path folder;
@@ -54,11 +54,14 @@ final class UpgradeTest {
                     .contains("\"format\":" + DataFormat.CURRENT);
 
             printsWhatTheOldBuildPrinted(release, admin);
-            showCreateReproduces(admin, "regression", 20);
-            showCreateReproduces(admin, "program", 20);
-            showCreateReproduces(admin, "untrained", 10);
+            showCreateReproduces(release, admin, "regression", 20);
+            showCreateReproduces(release, admin, "program", 20);
+            showCreateReproduces(release, admin, "untrained", 10);
             oldWorkIsNotDoneAgain(admin);
             noRowChangesSides(release, admin);
+            if (release.equals("377fade0")) {
+                textsBeyondTheirTypeCountAsTheyRead(admin);
+            }
             Await.until("the old spools are freed", () -> spools.stream().noneMatch(Files::exists));
         }
     }
@@ -72,16 +75,22 @@ final class UpgradeTest {
             try (Sql admin = Sql.connect(cluster.jdbcUrl(0), "admin")) {
                 assertThat(admin.rows("SHOW GRANTS ON TABLE shop.takings").toString())
                         .contains("analysts");
-                assertThat(
-                                admin.column(
-                                        "SELECT DISTINCT published_version IS NOT DISTINCT FROM version FROM system.models WHERE model <> 'withheld'"))
-                        .as("the latest version of an old model is its first published one")
-                        .containsExactly(true);
-                showCreateTrains(admin, "classifier", 30);
-                showCreateReproduces(admin, "regression", 20);
+                if (isBeforeFormat3(release)) {
+                    assertThat(
+                                    admin.column(
+                                            "SELECT DISTINCT published_version IS NOT DISTINCT FROM version FROM system.models WHERE model <> 'withheld'"))
+                            .as("the latest version of an old model is its first published one")
+                            .containsExactly(true);
+                }
+                showCreateTrains(release, admin, "classifier", 30);
+                showCreateReproduces(release, admin, "regression", 20);
                 printsWhatTheOldBuildPrinted(release, admin);
             }
         }
+    }
+
+    private static boolean isBeforeFormat3(String release) {
+        return RELEASES.indexOf(release) < RELEASES.indexOf("377fade0");
     }
 
     private static void theInterruptedJobHasEnded(Sql sql) {
@@ -115,18 +124,43 @@ final class UpgradeTest {
 
     /** Both models have a holdout and no id. A rate this low leaves the weights alone, so only other rows could change the loss. */
     private static void noRowChangesSides(String release, Sql sql) {
-        if (release.equals("19a2af73")) {
+        if (release.equals("19a2af73") || release.equals("377fade0")) {
+            double before = sql.doubleValue("SELECT holdout_loss FROM repeated.versions WHERE version = 10");
             sql.execute("ALTER MODEL repeated SET (learning_rate = 1e-30)");
             sql.execute("TRAIN MODEL repeated TO VERSION 20");
             assertThat(sql.doubleValue("SELECT holdout_loss FROM repeated.versions WHERE version = 20"))
-                    .isEqualTo(1.1081737279891968);
+                    .isEqualTo(before);
         } else if (release.equals("ad0d0f4c")) {
             sql.execute("INSERT INTO examples SELECT * FROM examples");
             assertThatThrownBy(() -> sql.run("TRAIN MODEL nameless FOR 10 ITERATIONS"))
                     .hasMessageContaining("would move rows between the sides")
                     .hasMessageContaining("SHOW CREATE MODEL");
-            showCreateTrains(sql, "nameless", 10);
+            showCreateTrains(release, sql, "nameless", 10);
         }
+    }
+
+    private static void textsBeyondTheirTypeCountAsTheyRead(Sql sql) {
+        String all = "SELECT day, months FROM days ORDER BY id";
+        List<List<Object>> shown = sql.rows(all);
+        daysAreFoundAsTheyRead(sql);
+        sql.execute("ALTER TABLE days ALTER COLUMN day SET DATA TYPE varchar");
+        sql.execute("ALTER TABLE days ALTER COLUMN months SET DATA TYPE array(varchar(30))");
+        assertThat(sql.rows(all)).isEqualTo(shown);
+        daysAreFoundAsTheyRead(sql);
+
+        sql.execute("INSERT INTO days (id, day) VALUES (600, '2026-01-01 08:00:00')");
+        assertThat(sql.column("SELECT id FROM days WHERE day > '2026-01-01' AND day < '2026-01-02'"))
+                .containsExactly(600L);
+        assertThat(sql.execute("DELETE FROM days WHERE day > '2026-01-01'")).isEqualTo(562);
+        assertThat(sql.column("SELECT day FROM days")).hasSize(39).containsOnly("2026-01-01");
+    }
+
+    private static void daysAreFoundAsTheyRead(Sql sql) {
+        assertThat(sql.rows("SELECT id FROM days WHERE day = '2026-01-01'")).hasSize(39);
+        assertThat(sql.rows("SELECT id FROM days WHERE day = '2026-01-02'")).hasSize(39);
+        assertThat(sql.longValue("SELECT count(*) FROM days WHERE day > '2026-01-01'"))
+                .isEqualTo(561);
+        assertThat(sql.value("SELECT min(day) FROM days")).isEqualTo("2026-01-01");
     }
 
     private List<Path> storedFiles(DirectoryStream.Filter<Path> wanted) throws IOException {
@@ -148,9 +182,9 @@ final class UpgradeTest {
     }
 
     /** The statement must spell out whatever the stored model does differently from today's defaults. */
-    private static void showCreateReproduces(Sql sql, String model, int version) {
+    private static void showCreateReproduces(String release, Sql sql, String model, int version) {
         sql.execute("TRAIN MODEL %s TO VERSION %d".formatted(model, version));
-        String statement = showCreateTrains(sql, model, version);
+        String statement = showCreateTrains(release, sql, model, version);
 
         String fingerprint = "SELECT fingerprint FROM %s.versions WHERE version = " + version;
         assertThat(sql.value(fingerprint.formatted(model + "_again")))
@@ -158,12 +192,12 @@ final class UpgradeTest {
                 .isEqualTo(sql.value(fingerprint.formatted(model)));
     }
 
-    private static String showCreateTrains(Sql sql, String model, int version) {
+    private static String showCreateTrains(String release, Sql sql, String model, int version) {
         String statement = (String) sql.value("SHOW CREATE MODEL " + model);
-        // A model that is created again is fitted again, and would mask. The stored one keeps its encoding, which does
-        // not.
-        sql.execute(
-                statement.replaceFirst("(CREATE MODEL %s) WITH \\(".formatted(model), "$1_again WITH (mask_rate = 0,"));
+        // A model that is created again is fitted again, and would mask. One from before format 3 keeps an encoding
+        // that does not.
+        String masking = isBeforeFormat3(release) ? "mask_rate = 0," : "";
+        sql.execute(statement.replaceFirst("(CREATE MODEL %s) WITH \\(".formatted(model), "$1_again WITH (" + masking));
         sql.execute("TRAIN MODEL %s_again TO VERSION %d".formatted(model, version));
         return statement;
     }
