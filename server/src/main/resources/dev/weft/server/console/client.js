@@ -20,7 +20,7 @@ const keepLargeIntegers = (_, value, context) =>
   Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
 
 export class Client {
-  #headers = {'X-Trino-Source': 'weft-console', 'X-Trino-Catalog': 'weft', 'X-Trino-Schema': 'main'};
+  #headers = {'X-Trino-Source': 'weft-console', 'X-Trino-Catalog': 'weft', 'X-Trino-Schema': 'main', 'X-Trino-Client-Capabilities': 'PARAMETRIC_DATETIME'};
   #settings = new Map(SETTINGS.map(({header}) => [header, new Map()]));
 
   /** The password stays in this object: with no cookie and nothing cached, no other site can act as the user. */

@@ -24,6 +24,7 @@ import dev.weft.sql.trino.admission.OpenTransactions;
 import dev.weft.sql.trino.admission.OwnQueriesTable;
 import dev.weft.sql.trino.admission.Pace;
 import dev.weft.sql.trino.admission.QuotaTaskExecutor;
+import dev.weft.sql.trino.admission.Refusals;
 import dev.weft.sql.trino.admission.RequestMeter;
 import dev.weft.sql.trino.admission.RestartYoungestQuery;
 import dev.weft.sql.trino.admission.StatementGate;
@@ -318,6 +319,7 @@ final class TrinoModules {
                         Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
+        jaxrsBinder(binder).bind(Refusals.class);
         binder.bind(ListenerSettings.class).toInstance(listenerSettings);
         binder.install(new ShortcutModule());
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

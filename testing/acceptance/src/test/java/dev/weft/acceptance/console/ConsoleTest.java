@@ -59,6 +59,8 @@ final class ConsoleTest {
             page.await("#sql .rows", "<b>bold</b> 9007199254740993 1 x 2 \\[1.500, 2.000] NULL");
             page.runSql("SELECT * FROM tpch.sf1000.lineitem");
             page.await("#sql .outcome", "The first 500 rows");
+            page.runSql("SELECT TIMESTAMP '2026-12-31 23:59:59.999999'");
+            page.await("#sql .rows", "2026-12-31 23:59:59.999999");
             page.runSql("SELECT nonsense");
             page.await("#sql .outcome", "line 1:8: Column 'nonsense' cannot be resolved");
             assertThat(page.errors()).isEmpty();

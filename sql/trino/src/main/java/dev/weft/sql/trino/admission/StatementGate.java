@@ -4,13 +4,10 @@ import com.google.common.io.ByteStreams;
 import com.google.inject.Inject;
 import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.trino.guard.HostFilter;
-import dev.weft.sql.trino.web.QueryErrors;
-import io.trino.client.QueryData;
+import dev.weft.sql.trino.web.FirstReplies;
 import io.trino.client.QueryResults;
-import io.trino.client.StatementStats;
 import io.trino.dispatcher.QueuedStatementResource;
 import io.trino.execution.QueryIdGenerator;
-import io.trino.execution.QueryState;
 import io.trino.server.ServletSecurityUtils;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;
@@ -26,8 +23,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.OptionalLong;
 
 /** Shows {@link Admission} each statement that a client posts, before Trino keeps any of it, and each later request about it. */
 public final class StatementGate implements ContainerRequestFilter, ContainerResponseFilter {
@@ -63,7 +58,9 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
             admit(request, user);
         } catch (TrinoException refusal) {
             audit.refused(Optional.of(user), HostFilter.addressOf(request), refusal.getMessage());
-            turnAway(request, Response.ok(failure(request, refusal), MediaType.APPLICATION_JSON_TYPE));
+            QueryResults reply = Refusals.firstReply(
+                    request.getUriInfo(), ids.createNextQueryId(), refusal, FirstReplies.areReadBy(request));
+            turnAway(request, Response.ok(reply, MediaType.APPLICATION_JSON_TYPE));
         }
     }
 
@@ -121,25 +118,6 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
                 admission.heardFrom(new QueryId(id));
             }
         }
-    }
-
-    private QueryResults failure(ContainerRequestContext request, TrinoException refusal) {
-        return new QueryResults(
-                ids.createNextQueryId().id(),
-                request.getUriInfo().getBaseUri(),
-                null,
-                null,
-                null,
-                QueryData.NULL,
-                StatementStats.builder()
-                        .setState(QueryState.FAILED.name())
-                        .setProgressPercentage(OptionalDouble.empty())
-                        .setRunningPercentage(OptionalDouble.empty())
-                        .build(),
-                QueryErrors.of(refusal::getErrorCode, refusal.getMessage()),
-                List.of(),
-                null,
-                OptionalLong.empty());
     }
 
     private static void turnAway(ContainerRequestContext request, Response.ResponseBuilder response)

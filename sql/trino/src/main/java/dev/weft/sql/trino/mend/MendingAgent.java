@@ -56,6 +56,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "NamedQueryMends",
             "ParquetMends",
             "PlanMends",
+            "ProtocolMends",
             "ScalarCallMends",
             "SharingMends",
             "StageMends",

@@ -12,6 +12,7 @@ import dev.weft.cluster.catalog.CatalogReads;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.trino.shortcut.statement.Answer;
+import dev.weft.sql.trino.web.FirstReplies;
 import io.trino.Session;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ReadListener;
@@ -100,7 +101,7 @@ final class FamiliarRequests extends HttpFilter {
     private static boolean postsShortStatement(HttpServletRequest request) {
         return request.getMethod().equals("POST")
                 && request.getRequestURI().equals("/v1/statement")
-                && ShortcutReplies.readsFirstReply(request.getHeader("User-Agent"))
+                && FirstReplies.areReadBy(request.getHeader("User-Agent"))
                 && request.getContentLengthLong() > 0
                 && request.getContentLengthLong() <= BYTES_MAX
                 && request.getHeader("Content-Encoding") == null

@@ -2,6 +2,7 @@ package dev.weft.sql.trino.shortcut;
 
 import com.google.inject.Inject;
 import dev.weft.sql.trino.shortcut.statement.Answer;
+import dev.weft.sql.trino.web.FirstReplies;
 import io.trino.client.QueryResults;
 import io.trino.client.StatementStats;
 import io.trino.execution.QueryState;
@@ -12,20 +13,15 @@ import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
 import jakarta.ws.rs.container.ContainerResponseContext;
 import jakarta.ws.rs.container.ContainerResponseFilter;
-import jakarta.ws.rs.core.HttpHeaders;
 import java.net.URI;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Puts the shortcuts' answers into the client protocol, in place of a reply that would say that the statement is queued. */
 @Priority(Priorities.USER - 1)
 public final class ShortcutReplies implements ContainerRequestFilter, ContainerResponseFilter {
-    private static final List<String> READERS_OF_FIRST_REPLY = List.of("Trino JDBC Driver", "Trino Python Client");
-
     private final Shortcuts shortcuts;
 
     @Inject
@@ -55,22 +51,12 @@ public final class ShortcutReplies implements ContainerRequestFilter, ContainerR
         Optional<Answer> answer;
         if (request.getMethod().equals("POST")) {
             shortcuts.offer(id).ifPresent(session -> request.setProperty(FamiliarRequests.SESSION, session));
-            answer = readsFirstReply(request.getHeaderString(HttpHeaders.USER_AGENT))
-                    ? shortcuts.fetchAtOnce(id)
-                    : Optional.empty();
+            answer = FirstReplies.areReadBy(request) ? shortcuts.fetchAtOnce(id) : Optional.empty();
         } else {
             answer = shortcuts.fetch(id);
             shortcuts.replied(id, reply);
         }
         answer.ifPresent(found -> response.setEntity(replyWith(found, id, reply.getInfoUri(), start)));
-    }
-
-    /**
-     * Whether a client is known to take rows from the reply to its POST. Trino never puts any there, so its clients for JavaScript and Go do
-     * not look, and would report an empty result.
-     */
-    static boolean readsFirstReply(@Nullable String userAgent) {
-        return userAgent != null && READERS_OF_FIRST_REPLY.stream().anyMatch(userAgent::startsWith);
     }
 
     static QueryResults replyWith(Answer answer, QueryId id, URI info, long startNanos) {
