@@ -161,7 +161,7 @@ final class TrinoOverridesTest {
                             .find())
                     .forEach(type -> assertThat(parts).contains(type));
             matches(
-                            "(?:PrivateField\\.(?:<.*>)?of\\([^;\"]*|\\bfield\\()\"(\\w+)\"",
+                            "(?:PrivateField\\.(?:<.*>)?(?:of|read)\\([^;\"]*|\\bfield\\()\"(\\w+)\"",
                             source.replace("RowType.field", ""))
                     .forEach(field -> assertThat(fields).contains(" " + field + ","));
             matches("indexOf\\(\"(\\w+)\", optimizers\\)", source)

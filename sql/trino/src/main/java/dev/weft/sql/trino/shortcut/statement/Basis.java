@@ -3,6 +3,8 @@ package dev.weft.sql.trino.shortcut.statement;
 import dev.weft.cluster.catalog.CatalogReads;
 import dev.weft.cluster.catalog.Snapshot;
 import io.trino.Session;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -16,6 +18,7 @@ import java.util.OptionalLong;
  */
 public record Basis(CatalogReads reads, OptionalLong quarter, List<String> tables, boolean hidesRows) {
     private static final int READ_BYTES = 256;
+    private static final int QUARTER_SECONDS = 15 * 60;
 
     public boolean holdsFor(Session session, Snapshot snapshot) {
         return (quarter.isEmpty() || quarter.getAsLong() == quarterOf(session)) && reads.holdIn(snapshot);
@@ -27,6 +30,12 @@ public record Basis(CatalogReads reads, OptionalLong quarter, List<String> table
     }
 
     static long quarterOf(Session session) {
-        return session.getStart().getEpochSecond() / (15 * 60);
+        return quarterOf(session.getStart(), session.getTimeZoneKey().getZoneId());
+    }
+
+    /** Counts the quarters of both UTC and the zone, whose offset may be any number of minutes. */
+    static long quarterOf(Instant time, ZoneId zone) {
+        long shift = zone.getRules().getOffset(time).getTotalSeconds() % QUARTER_SECONDS;
+        return time.getEpochSecond() / QUARTER_SECONDS + (time.getEpochSecond() + shift) / QUARTER_SECONDS;
     }
 }
