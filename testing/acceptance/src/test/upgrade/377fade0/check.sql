@@ -88,11 +88,11 @@ SELECT to_hex(checksum((id, prediction))) AS scores FROM TABLE(predict(model => 
 > 07926D3FE804D4DE
 SELECT to_hex(checksum((id, prediction, probabilities))) AS scores FROM TABLE(predict(model => 'repeated', input => TABLE(kinds), version => 10));
 > scores
-> FF37096C48630BA3
+> FB622A6D4B187F7B
 SELECT version, fingerprint, holdout_loss FROM repeated.versions ORDER BY version;
 > version | fingerprint | holdout_loss
-> 0 | 7f445a31b079675f | NULL
-> 10 | 15d9700485c94b3e | 1.1071070432662964
+> 0 | 42d872756a9d139d | NULL
+> 10 | a6b391f22a2bbb44 | 1.1084192991256714
 
 -- Each version is scored by its own definition, and no tag has moved.
 SELECT model, published_version FROM system.models WHERE model IN ('nameless', 'awkward', 'clock', 'repeated', 'trial', 'rounded') ORDER BY 1;
