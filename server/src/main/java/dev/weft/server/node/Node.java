@@ -110,7 +110,8 @@ final class Node implements AutoCloseable {
                 resources.threads(),
                 memory,
                 settings.directory().resolve("spill")));
-        extensions.add(new ModelExtension(cluster, store, feed.feeds(), feed.validator(), training, access));
+        extensions.add(new ModelExtension(
+                cluster, store, feed.feeds(), feed.validator(), feed.predictionCheck(), training, access));
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access, memory));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());

@@ -28,7 +28,9 @@ final class Upgrade {
             Migration.toFormat(3, PublishingMigration::forgetNextBestLosses),
             // Every upgrade makes this step.
             UpgradedJobs::endNext,
-            Migration.toFormat(3, DefinitionMigration::defineNext)));
+            Migration.toFormat(3, DefinitionMigration::defineNext),
+            Migration.toFormat(4, PublishingMigration::noteNextPassedOver),
+            Migration.toFormat(4, PublishingMigration::handOnNextHeldOutRows)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

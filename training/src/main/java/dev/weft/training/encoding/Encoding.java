@@ -1,5 +1,6 @@
 package dev.weft.training.encoding;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.training.encoding.Feature.Scaling;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * @param exactHashes false if its holdout was split by rounded decimals and timestamps, and with all copies of a row on one side.
  *     Such a model is not trained where that would move a row
  * @param crosses the sparse inputs that follow those of the embedded features
+ * @param weightExponent sample weights are divided by two to this power, so that a float holds them and their sums
  */
 public record Encoding(
         List<Feature> features,
@@ -35,7 +37,8 @@ public record Encoding(
         List<ColumnReport> reports,
         Optional<String> sampleWeight,
         boolean exactHashes,
-        List<Cross> crosses) {
+        List<Cross> crosses,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int weightExponent) {
     /** The category that stands for rare and unseen values in {@link #inputs}. */
     public static final String OTHER = "(other)";
 
@@ -79,7 +82,8 @@ public record Encoding(
                 reports,
                 sampleWeight,
                 exactHashes,
-                crosses);
+                crosses,
+                weightExponent);
     }
 
     public Encoding withReports(List<ColumnReport> others) {
@@ -95,7 +99,8 @@ public record Encoding(
                 others,
                 sampleWeight,
                 exactHashes,
-                crosses);
+                crosses,
+                weightExponent);
     }
 
     /** This encoding with other features, and with its holdout split as theirs was. */
@@ -112,7 +117,8 @@ public record Encoding(
                 reports,
                 sampleWeight,
                 byExactHashes,
-                crosses);
+                crosses,
+                weightExponent);
     }
 
     public Encoding predicting(Optional<PredictionTarget> other) {
@@ -128,7 +134,8 @@ public record Encoding(
                 reports,
                 sampleWeight,
                 exactHashes,
-                crosses);
+                crosses,
+                weightExponent);
     }
 
     /** About how many of the fitted rows are trained on. */
@@ -218,7 +225,8 @@ public record Encoding(
                 reports,
                 sampleWeight,
                 exactHashes,
-                crosses);
+                crosses,
+                weightExponent);
     }
 
     /** The names of the columns that training reads: the features, the label, the sample weight and the id. */
@@ -257,7 +265,8 @@ public record Encoding(
                 other.reports,
                 sampleWeight,
                 exactHashes,
-                crosses);
+                crosses,
+                weightExponent);
     }
 
     private List<String> outline() {

@@ -1,18 +1,25 @@
 package dev.weft.training.encoding;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Which rows are kept from training. A row's side depends on nothing but its own hash, so it never changes.
  *
  * @param columns those that a row without an id is hashed by, once the model has gained others. If there are none, all count
+ * @param types by column, the SQL type in which it was first hashed. An encoding from before these has them in its reports
  */
 public record Holdout(
         double share,
         long seed,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columns) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columns,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> types) {
     /**
      * The salt keeps the split unrelated to the order of the examples, which comes from the same seed and the same
      * hashes.
@@ -24,10 +31,40 @@ public record Holdout(
 
     public Holdout {
         columns = Objects.requireNonNullElse(columns, List.of());
+        types = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(types, Map.of()), String.CASE_INSENSITIVE_ORDER);
     }
 
     public Holdout(double share, long seed) {
-        this(share, seed, List.of());
+        this(share, seed, List.of(), Map.of());
+    }
+
+    /** This share and seed, for a split that begins with the given encoding. */
+    public Holdout firstOf(Encoding encoding) {
+        return new Holdout(share, seed, List.of(), typesIn(encoding));
+    }
+
+    /** An encoding's split, with its types even if it has not recorded them. */
+    public static Optional<Holdout> of(Encoding encoding) {
+        // Such a split has taken a REAL that was widened to DOUBLE as it came, without rounding it.
+        return encoding.holdout()
+                .map(split -> split.types.isEmpty()
+                        ? new Holdout(
+                                split.share,
+                                split.seed,
+                                split.columns,
+                                Maps.filterValues(
+                                        typesIn(encoding), type -> !type.equals("real") && !type.endsWith(" real)")))
+                        : split);
+    }
+
+    private static Map<String, String> typesIn(Encoding encoding) {
+        Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        encoding.reports()
+                .forEach(report ->
+                        types.put(report.column().name(), report.column().type()));
+        encoding.target().ifPresent(label -> types.putIfAbsent(label.column(), label.type()));
+        encoding.id().ifPresent(id -> types.put(id.column(), id.type()));
+        return types;
     }
 
     public boolean takes(long rowHash) {

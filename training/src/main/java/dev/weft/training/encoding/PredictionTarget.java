@@ -1,10 +1,13 @@
 package dev.weft.training.encoding;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What the model learns to predict. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
@@ -20,8 +23,28 @@ public sealed interface PredictionTarget {
     /**
      * @param values the text of each class, in the order of the column's type
      * @param weights one for each class
+     * @param reserved the classes that come next, which the model had before this version was restored. They have no probability
      */
-    record Classes(String column, String type, List<String> values, List<Double> weights) implements PredictionTarget {
+    record Classes(
+            String column,
+            String type,
+            List<String> values,
+            List<Double> weights,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> reserved)
+            implements PredictionTarget {
+        public Classes {
+            reserved = Objects.requireNonNullElse(reserved, List.of());
+        }
+
+        public Classes(String column, String type, List<String> values, List<Double> weights) {
+            this(column, type, values, weights, List.of());
+        }
+
+        /** Every class that has a position. */
+        public List<String> placed() {
+            return Stream.concat(values.stream(), reserved.stream()).toList();
+        }
+
         @Override
         public int width() {
             return values.size();

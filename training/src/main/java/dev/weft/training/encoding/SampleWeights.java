@@ -6,10 +6,15 @@ import java.util.List;
 public final class SampleWeights {
     private static final int NONE = -1;
 
+    /** Weights whose largest is within two to this power of 1 are taken as they are. */
+    private static final int PLAIN_EXPONENT_MAX = 48;
+
+    private final int exponent;
     private final String name;
     private final int position;
 
     public SampleWeights(Encoding encoding, List<SourceColumn> columns) {
+        exponent = encoding.weightExponent();
         name = encoding.sampleWeight().orElse("");
         position = encoding.sampleWeight().isPresent() ? SourceColumn.positionOf(name, columns) : NONE;
         if (position != NONE) {
@@ -24,13 +29,29 @@ public final class SampleWeights {
         }
     }
 
-    public float of(RowPage page, int row) {
-        return position == NONE ? 1 : of(name, page.column(position), row);
+    /** The power of two by which to divide weights. A common factor changes no weighted mean. */
+    public static int exponentFor(double largest) {
+        int exponent = Math.getExponent(largest);
+        return largest == 0 || Math.abs(exponent) <= PLAIN_EXPONENT_MAX ? 0 : exponent;
     }
 
-    public static float of(String column, Cells cells, int row) {
-        float weight = cells.isNull(row) ? 1 : (float) cells.number(row);
-        if (!(weight >= 0 && Float.isFinite(weight))) {
+    public float of(RowPage page, int row) {
+        float weight = position == NONE ? 1 : (float) Math.scalb(of(name, page.column(position), row), -exponent);
+        if (Float.isInfinite(weight)) {
+            throw tooLarge();
+        }
+        return weight;
+    }
+
+    public EncodingException tooLarge() {
+        return new EncodingException(
+                "Column '%s' has weights that are far larger than those that the model was fitted to; mend them, or REFIT the model"
+                        .formatted(name));
+    }
+
+    public static double of(String column, Cells cells, int row) {
+        double weight = cells.isNull(row) ? 1 : cells.number(row);
+        if (!(weight >= 0 && Double.isFinite(weight))) {
             throw new EncodingException(
                     "Column '%s' is the sample_weight, so it must be finite and at least 0 in every row"
                             .formatted(column));

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -37,6 +38,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * @param scanCoreSeconds what reading the source cost when the model was created, or 0 if that is not known. Only forecasts use it
      * @param optionalColumns the SQL type of each column that the model's name did not need at some time. A client of that time does
      *     not pass it, and it then counts as NULL
+     * @param firstSkippedShare the share of NULL labels when the model was created, if it has been refitted since
      */
     public record Inputs(
             FileRef encoding,
@@ -46,7 +48,8 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
             long skippedRows,
             ExtraInputs extra,
             double scanCoreSeconds,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> optionalColumns) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> optionalColumns,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Double> firstSkippedShare) {
         public Inputs {
             optionalColumns = ImmutableSortedMap.copyOf(
                     Objects.requireNonNullElse(optionalColumns, Map.of()), String.CASE_INSENSITIVE_ORDER);
@@ -65,15 +68,61 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                 long skippedRows,
                 ExtraInputs extra,
                 double scanCoreSeconds) {
-            this(encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, Map.of());
+            this(
+                    encoding,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    extra,
+                    scanCoreSeconds,
+                    Map.of(),
+                    Optional.empty());
         }
 
         public Inputs withOptionalColumns(Map<String, String> others) {
-            return new Inputs(encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, others);
+            return new Inputs(
+                    encoding,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    extra,
+                    scanCoreSeconds,
+                    others,
+                    firstSkippedShare);
         }
 
-        public double skippedShare() {
-            return (double) skippedRows / Math.max(1, rows + skippedRows);
+        /** These inputs with another encoding of the same widths. */
+        public Inputs encodedIn(FileRef file) {
+            return new Inputs(
+                    file,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    extra,
+                    scanCoreSeconds,
+                    optionalColumns,
+                    firstSkippedShare);
+        }
+
+        /** These inputs in place of earlier ones. The rows of a refit may be those of a bad night, so they set no standard. */
+        public Inputs refittedFrom(Inputs earlier) {
+            return new Inputs(
+                    encoding,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    extra,
+                    scanCoreSeconds,
+                    optionalColumns,
+                    Optional.of(earlier.usualSkippedShare()));
+        }
+
+        public double usualSkippedShare() {
+            return firstSkippedShare.orElse((double) skippedRows / Math.max(1, rows + skippedRows));
         }
 
         public static Inputs write(

@@ -163,10 +163,18 @@ public record ModelDefinition(
         return filtered("");
     }
 
+    /** The query of all rows, held out or not. */
+    public SourceQuery wholeSource() {
+        return transformed(Optional.empty());
+    }
+
     private SourceQuery filtered(String test) {
-        Optional<String> filter = options.validation()
+        return transformed(options.validation()
                 .flatMap(ValidationOptions::condition)
-                .map(condition -> " WHERE (\n%s\n) %s".formatted(condition, test));
+                .map(condition -> " WHERE (\n%s\n) %s".formatted(condition, test)));
+    }
+
+    private SourceQuery transformed(Optional<String> filter) {
         if (filter.isEmpty() && transform.isEmpty()) {
             return source;
         }

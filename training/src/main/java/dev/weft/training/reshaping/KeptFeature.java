@@ -119,7 +119,10 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
         boolean constant = was.constant() && now.constant() && added.isEmpty();
         List<List<Term>> inputs =
                 new ArrayList<>(Carryover.same(first, was.values().size()));
-        inputs.addAll(Collections.nCopies(added.size() + 1, List.of(new Term(first + was.positionOfOthers(), 1))));
+        Map<String, Integer> fedAs = was.positions();
+        added.forEach(value ->
+                inputs.add(List.of(new Term(first + fedAs.getOrDefault(value, was.positionOfOthers()), 1))));
+        inputs.add(List.of(new Term(first + was.positionOfOthers(), 1)));
         if (flagsNull) {
             inputs.add(List.of(new Term(first + was.positionOfNull(), 1)));
         }

@@ -6,14 +6,17 @@ import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.fit.ColumnReporter;
+import dev.weft.training.encoding.fit.SourceProfile;
 import dev.weft.training.model.ModelException;
 import java.math.BigInteger;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** How a label changes under a model's name. Clients take probabilities by their positions, so no class ever moves or goes. */
 public final class KeptLabel {
@@ -40,11 +43,42 @@ public final class KeptLabel {
         if (!(old instanceof PredictionTarget.Classes was && fitted instanceof PredictionTarget.Classes now)) {
             throw otherKind(old, fitted);
         }
-        List<String> classes = KeptFeature.joined(was.values(), KeptFeature.newAmong(now.values(), was.values()));
+        List<String> placed = KeptFeature.joined(was.placed(), KeptFeature.newAmong(now.values(), was.placed()));
+        if (placed.size() > was.placed().size()) {
+            requireWithinLimits(placed);
+        }
+        int width = Math.max(was.width(), Collections.max(positions(now.values(), placed)) + 1);
+        List<String> classes = placed.subList(0, width);
         List<Double> weights = positions(classes, now.values()).stream()
                 .map(at -> at == Carryover.NEW ? 1.0 : now.weights().get(at))
                 .toList();
-        return new PredictionTarget.Classes(now.column(), typeFor(classes, was, now), classes, weights);
+        return new PredictionTarget.Classes(
+                now.column(), typeFor(classes, was, now), classes, weights, placed.subList(width, placed.size()));
+    }
+
+    private static void requireWithinLimits(List<String> classes) {
+        if (classes.size() > SourceProfile.CLASSES_MAX
+                || classes.stream().mapToLong(String::length).sum() > SourceProfile.CLASS_CHARACTERS_MAX) {
+            throw ModelException.invalid(
+                    "No class ever goes, so the model would have %d; it may have %d, whose names have %d characters in all. Use CREATE OR REPLACE MODEL",
+                    classes.size(), SourceProfile.CLASSES_MAX, SourceProfile.CLASS_CHARACTERS_MAX);
+        }
+    }
+
+    /** The encoding of a version to restore, with places kept for the classes that the model has gained since. */
+    public static Encoding keepingPlacesOf(Encoding latest, Encoding restored) {
+        if (!(latest.target().orElse(null) instanceof PredictionTarget.Classes now
+                && restored.target().orElse(null) instanceof PredictionTarget.Classes then)) {
+            return restored;
+        }
+        int shared = Math.min(then.width(), now.placed().size());
+        if (!then.values().subList(0, shared).equals(now.placed().subList(0, shared))) {
+            throw ModelException.invalid(
+                    "That version has its classes in other positions than the model's clients expect; CLONE it, and PROMOTE the clone, which puts them there");
+        }
+        List<String> reserved = now.placed().subList(shared, now.placed().size());
+        return restored.predicting(Optional.of(
+                new PredictionTarget.Classes(then.column(), then.type(), then.values(), then.weights(), reserved)));
     }
 
     /** Another model's encoding, with the classes of the given one in their places. */
@@ -104,19 +138,24 @@ public final class KeptLabel {
 
     /** A view that returns predictions has their type, so that stays for as long as it holds all classes. */
     private static String typeFor(List<String> classes, PredictionTarget was, PredictionTarget now) {
-        Matcher text = TEXT.matcher(was.type());
-        Predicate<String> fits;
-        if (was.type().equals(now.type())) {
-            fits = _ -> true;
-        } else if (text.matches() && TEXT.matcher(now.type()).matches()) {
-            fits = name ->
-                    text.group(1) == null || name.codePointCount(0, name.length()) <= Integer.parseInt(text.group(1));
-        } else if (WHOLE_NUMBERS.contains(was.type()) && WHOLE_NUMBERS.contains(now.type())) {
-            fits = name -> new BigInteger(name).bitLength() < (Byte.SIZE << WHOLE_NUMBERS.indexOf(was.type()));
-        } else {
+        boolean texts =
+                TEXT.matcher(was.type()).matches() && TEXT.matcher(now.type()).matches();
+        if (!texts && !was.type().equals(now.type()) && !WHOLE_NUMBERS.containsAll(List.of(was.type(), now.type()))) {
             throw otherKind(was, now);
         }
-        return classes.stream().allMatch(fits) ? was.type() : now.type();
+        return Stream.of(was.type(), now.type())
+                .filter(type -> classes.stream().allMatch(fitting(type)))
+                .findFirst()
+                .orElse(texts ? "varchar" : "bigint");
+    }
+
+    private static Predicate<String> fitting(String type) {
+        Matcher text = TEXT.matcher(type);
+        if (text.matches() && text.group(1) != null) {
+            return name -> name.codePointCount(0, name.length()) <= Integer.parseInt(text.group(1));
+        }
+        int size = WHOLE_NUMBERS.indexOf(type);
+        return name -> size < 0 || new BigInteger(name).bitLength() < (Byte.SIZE << size);
     }
 
     private static ModelException otherKind(PredictionTarget was, PredictionTarget now) {

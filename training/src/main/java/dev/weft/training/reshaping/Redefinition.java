@@ -9,13 +9,18 @@ import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.holdout.PredictionCheck;
 import dev.weft.training.job.publish.SharedContent;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.version.Tags;
+import dev.weft.training.version.Standing;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
@@ -33,6 +38,7 @@ import java.util.function.UnaryOperator;
 public final class Redefinition implements AutoCloseable {
     private final ClusterNode cluster;
     private final Store store;
+    private final PredictionCheck predictions;
     private final Model seen;
     private final PinnedSnapshot pin;
     private final OpenLease open;
@@ -44,7 +50,7 @@ public final class Redefinition implements AutoCloseable {
      * What is committed.
      *
      * @param next the model as it trains on
-     * @param publishes see {@link ModelChanges#redefine}
+     * @param passes the check of the new version, which is withheld if it fails
      */
     private record Plan(
             Version original,
@@ -52,12 +58,13 @@ public final class Redefinition implements AutoCloseable {
             Reshaping reshaping,
             FrozenQuery source,
             Model next,
-            Predicate<Boolean> publishes) {}
+            Predicate<Scorers.Subject> passes) {}
 
     /** Begins to change a model, which must stay as the caller saw it. */
-    public Redefinition(ClusterNode cluster, Store store, Model seen) {
+    public Redefinition(ClusterNode cluster, Store store, PredictionCheck predictions, Model seen) {
         this.cluster = cluster;
         this.store = store;
+        this.predictions = predictions;
         this.seen = seen;
         pin = store.pin();
         try {
@@ -79,7 +86,7 @@ public final class Redefinition implements AutoCloseable {
         return open.lease();
     }
 
-    /** Gives the model wider layers. The new version is published if the latest is. */
+    /** Gives the model wider layers. The new version is published if the latest is, and it predicts as that does. */
     public Outcome widen(Model wide) {
         Version latest = latest();
         // Options that were altered since that version, such as the precision, would change its predictions.
@@ -91,7 +98,12 @@ public final class Redefinition implements AutoCloseable {
         FrozenQuery source = Versions.recipeOf(snapshot(), seen, latest).source();
         return commit(
                 new Plan(
-                        latest, originOf(seen, latest, Version.Origin.Kind.WIDENED), network, source, wide, was -> was),
+                        latest,
+                        originOf(seen, latest, Version.Origin.Kind.WIDENED),
+                        network,
+                        source,
+                        wide,
+                        widened -> predictsAsLatest(widened, source)),
                 UnaryOperator.identity());
     }
 
@@ -99,13 +111,13 @@ public final class Redefinition implements AutoCloseable {
      * Gives the model other inputs. The new version is published if the latest is, and it predicts as that does.
      *
      * @param refitted gives any of the model's definitions the new query and encoding
-     * @param heldOut drawn under the new definition. Without them, they are drawn when a later result is compared with this version
+     * @param validator finds the latest version's held-out rows, which the new one keeps. Tonight's may be corrupt
      */
     public Outcome refit(
             Refit refit,
             UnaryOperator<Model> refitted,
             FrozenQuery source,
-            Optional<FileRef> heldOut,
+            Validator validator,
             UnaryOperator<Transaction.Builder> rider) {
         Version latest = latest();
         Model before = Versions.definedFor(snapshot(), seen, latest);
@@ -116,9 +128,10 @@ public final class Redefinition implements AutoCloseable {
         }
         var network = new RefittedNetwork(before, refitted.apply(before), latest.number(), refit.carryover());
         Version original = latest.measured(
-                latest.smoothedLoss(),
-                Optional.empty(),
-                heldOut.map(rows -> new Version.HeldOut(rows, Optional.empty())));
+                        latest.smoothedLoss(),
+                        Optional.empty(),
+                        rowsKeptWith(latest, validator).map(rows -> new Version.HeldOut(rows, Optional.empty())))
+                .judged(Standing::afterRefit);
         return commit(
                 new Plan(
                         original,
@@ -126,8 +139,26 @@ public final class Redefinition implements AutoCloseable {
                         network,
                         source,
                         refitted.apply(seen),
-                        was -> was && refit.keepsPredictions()),
+                        next -> refit.keepsPredictions() && predictsAsLatest(next, source)),
                 rider);
+    }
+
+    private Optional<FileRef> rowsKeptWith(Version version, Validator validator) {
+        TrainingRecipe recipe = Versions.recipeOf(snapshot(), seen, version);
+        try {
+            return recipe.model().options().validation().flatMap(_ -> validator.rowsKeptWith(version, recipe, lease()));
+        } catch (FeedException | EncodingException _) {
+            // A refit is also the way out from tables that are gone. The next result then needs a person to publish it.
+            return Optional.empty();
+        }
+    }
+
+    private boolean predictsAsLatest(Scorers.Subject next, FrozenQuery source) {
+        return predictions.agree(
+                Scorers.Subject.of(snapshot(), seen, latest()),
+                next,
+                source.running(next.model().definition().wholeSource()),
+                lease());
     }
 
     /**
@@ -138,7 +169,7 @@ public final class Redefinition implements AutoCloseable {
      */
     public Outcome promote(
             Model goingOn, Version version, Model.Inputs inputs, UnaryOperator<Transaction.Builder> rider) {
-        version.standing().flaw().ifPresent(flaw -> {
+        version.standing().ownFlaw().ifPresent(flaw -> {
             throw ModelException.invalid("%s, and a promotion would publish it", flaw.of(version.number()));
         });
         TrainingRecipe recipe = Versions.recipeOf(snapshot(), goingOn, version);
@@ -178,18 +209,20 @@ public final class Redefinition implements AutoCloseable {
         var content = new SharedContent(store);
         content.requireTwoCopies(plan.original);
         Reshaper.Made made = new Reshaper(cluster, store).reshape(plan.original, plan.reshaping, lease());
-        Version version = content.reshaped(
+        Version reshaped = content.reshaped(
                 snapshot(), plan.reshaping.after(), made.record(), plan.origin, made.content(), lease());
+        boolean passes = plan.passes.test(new Scorers.Subject(plan.reshaping.after(), reshaped));
+        Version version = passes ? reshaped : reshaped.judged(standing -> standing.withheldIf(true));
         var recipe = new TrainingRecipe(Versions.latestNumber(snapshot(), seen), plan.reshaping.after(), plan.source);
         Snapshot decidedAt = cluster.catalog().update(snapshot -> {
             cluster.membership().probeMajority(snapshot);
-            var change = ModelChanges.redefine(
-                    snapshot, seen, plan.next, recipe, version.asOf(Instant.now()), plan.publishes);
+            var change = ModelChanges.redefine(snapshot, seen, plan.next, recipe, version.asOf(Instant.now()));
             return rider.apply(lease().guardAndEnd(pin.guard(change))).build();
         });
         return new Outcome(
                 version.number(),
-                plan.publishes.test(Tags.of(decidedAt, seen).published().equals(Optional.of(recipe.after()))));
+                ModelChanges.redefinition(Transaction.on(decidedAt), plan.next, recipe, version)
+                        .isPublished(version.number()));
     }
 
     @Override

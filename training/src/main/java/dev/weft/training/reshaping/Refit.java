@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -27,13 +28,23 @@ public final class Refit {
     private final List<Term> standIns = new ArrayList<>();
     private final Map<String, KeptFeature> kept = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, String> changes = new LinkedHashMap<>();
-    private boolean keepsPredictions = true;
+    private final Set<String> afresh;
+    private boolean keepsPredictions;
 
     private final Optional<PredictionTarget> target;
     private final Carryover carryover;
 
-    /** Merges the two. The rate of masking is that of the model's options. */
-    public Refit(Encoding old, Encoding fitted, double maskRate) {
+    /**
+     * Merges the two. The rate of masking is that of the model's options.
+     *
+     * @param rederived the columns that now get other values from the same rows, in any case, if that could be found out
+     * @param carriesOver whether the model's state can follow a change of its inputs
+     */
+    public Refit(Encoding old, Encoding fitted, double maskRate, Optional<Set<String>> rederived, boolean carriesOver) {
+        afresh = rederived.filter(_ -> carriesOver).orElse(Set.of());
+        keepsPredictions = rederived
+                .filter(names -> old.features().stream().map(Feature::column).noneMatch(names::contains))
+                .isPresent();
         this.old = old;
         this.fitted = fitted;
         keepOrDropOldFeatures(maskRate);
@@ -84,6 +95,7 @@ public final class Refit {
             String type = types.getOrDefault(feature.column(), "");
             Optional<KeptFeature> same = Optional.ofNullable(found.get(feature.column()))
                     .filter(_ -> FittedTypes.readsAs(type, oldTypes.getOrDefault(feature.column(), type)))
+                    .filter(_ -> !afresh.contains(feature.column()))
                     .flatMap(now -> KeptFeature.of(feature, first, now, maskRate));
             if (same.isPresent()) {
                 kept.put(feature.column(), same.get());
@@ -147,7 +159,11 @@ public final class Refit {
     }
 
     private void add(String name) {
-        changes.merge(name, "added", (_, _) -> "starts afresh, since it is encoded in another way");
+        changes.merge(
+                name,
+                "added",
+                (_, _) -> "starts afresh, since it is %s in another way"
+                        .formatted(afresh.contains(name) ? "derived" : "encoded"));
     }
 
     private void drop(String name) {

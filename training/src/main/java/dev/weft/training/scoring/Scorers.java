@@ -1,5 +1,6 @@
 package dev.weft.training.scoring;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.cluster.ClusterNode;
@@ -15,10 +16,15 @@ import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.Versions;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 
 /** Scoring on one node: its threads, and the weights that it has cached. */
 public final class Scorers implements AutoCloseable {
@@ -80,6 +86,21 @@ public final class Scorers implements AutoCloseable {
     /** The threads for the system's own scoring, and for what is {@link Scorer#isBrief brief}. */
     public ExecutorService threads() {
         return scoringThreads.prompt;
+    }
+
+    /** Does some work on one of the {@link #threads}, and waits for it. An interrupt cancels it. */
+    public <T> T onOwnThread(Callable<T> work) {
+        Future<T> scoring = threads().submit(work);
+        try {
+            return scoring.get();
+        } catch (InterruptedException _) {
+            scoring.cancel(true);
+            Thread.currentThread().interrupt();
+            throw new CancellationException("Scoring was cancelled");
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw new IllegalStateException(e.getCause());
+        }
     }
 
     /** The threads for the rest of clients' scoring. */

@@ -17,6 +17,23 @@ public interface Validator {
     FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease);
 
     /**
+     * The held-out rows of the tables on which a version was judged. There are none if a refitted version has lost them.
+     *
+     * @param recipe the version's own
+     */
+    default Optional<FileRef> rowsKeptWith(Version version, TrainingRecipe recipe, Lease lease) {
+        return version.standing().refitted()
+                ? version.heldOut().map(Version.HeldOut::rows).filter(rows -> !areLost(rows))
+                : Optional.of(heldOutRows(recipe, version.heldOut(), lease));
+    }
+
+    /** Whether some of these drawn rows are gone for good. */
+    boolean areLost(FileRef rows);
+
+    /** Whether drawn rows lack a column that the model has for a feature. */
+    boolean lackFeaturesOf(Model model, FileRef rows);
+
+    /**
      * The loss of a version on drawn rows, which count by their sample weights and their classes' weights.
      *
      * @param rows from {@link #heldOutRows}, of any job of this model

@@ -3,25 +3,32 @@ package dev.weft.training.version;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weft.training.encoding.RowCounts;
 import java.util.Optional;
 
 /**
- * What is known of a version's fitness for production. It goes with the content, into restores and clones. A checkpoint
- * has nothing to say, and takes no room in the catalog for that.
+ * What is known of a version's fitness for production. It goes with the content, into restores, clones, refits and promotions. What
+ * is not known takes no room in the catalog.
  *
  * @param unlabelledShare of its job's source. Once the version is published, that many NULL labels count as usual
  * @param decline by what share its held-out loss exceeds the best of the published versions that led up to it
+ * @param unknownShare of the labels in its job's source, which the model could not learn. It is empty if those were not counted
+ * @param refitted whether its recipe names the tables of a refit, on which it was never judged. Its held-out rows are then those of
+ *     the version that was refitted, and cannot be drawn again
  */
 public record Standing(
         @JsonInclude(NON_DEFAULT) Optional<Flaw> flaw,
         @JsonInclude(NON_DEFAULT) float unlabelledShare,
-        @JsonInclude(NON_DEFAULT) float decline) {
-    public static final Standing NONE = new Standing(Optional.empty(), 0, 0);
+        @JsonInclude(NON_DEFAULT) float decline,
+        @JsonInclude(NON_DEFAULT) Optional<Float> unknownShare,
+        @JsonInclude(NON_DEFAULT) boolean refitted) {
+    public static final Standing NONE = new Standing(Optional.empty(), 0, 0, Optional.empty(), false);
 
-    /** What makes a version unfit, whatever it would replace. */
+    /** What keeps a version from being published, unless a person asks for that. */
     public enum Flaw {
         UNTRAINED("has the initial weights, which no iteration has trained"),
-        NO_BETTER_THAN_A_CONSTANT("is no better than a constant on its held-out rows");
+        NO_BETTER_THAN_A_CONSTANT("is no better than a constant on its held-out rows"),
+        WITHHELD("was withheld");
 
         private final String predicate;
 
@@ -34,16 +41,32 @@ public record Standing(
         }
     }
 
-    public Standing withFlaw(Optional<Flaw> other) {
-        return new Standing(other, unlabelledShare, decline);
+    /** The flaw, if it makes the version unfit whatever it would replace. A restore or a promotion overrules any other. */
+    public Optional<Flaw> ownFlaw() {
+        return flaw.filter(known -> known != Flaw.WITHHELD);
     }
 
-    public Standing withUnlabelledShare(double share) {
-        return new Standing(flaw, (float) share, decline);
+    public Standing withFlaw(Optional<Flaw> other) {
+        return new Standing(other, unlabelledShare, decline, unknownShare, refitted);
+    }
+
+    /** This standing after a check, whose outcome replaces that of any earlier one. */
+    public Standing withheldIf(boolean objected) {
+        return withFlaw(ownFlaw().or(() -> Optional.of(Flaw.WITHHELD).filter(_ -> objected)));
+    }
+
+    public Standing counted(RowCounts source) {
+        double unknown = (double) source.unknownLabels() / Math.max(1, source.rows() - source.unlabelled());
+        return new Standing(
+                flaw, (float) source.shareOf(source.unlabelled()), decline, Optional.of((float) unknown), refitted);
     }
 
     public Standing withDecline(float share) {
-        return new Standing(flaw, unlabelledShare, share);
+        return new Standing(flaw, unlabelledShare, share, unknownShare, refitted);
+    }
+
+    public Standing afterRefit() {
+        return new Standing(flaw, unlabelledShare, decline, unknownShare, true);
     }
 
     /** The decline of a version that replaces this one, from the losses of both on the same rows. */

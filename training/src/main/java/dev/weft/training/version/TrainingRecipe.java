@@ -3,6 +3,7 @@ package dev.weft.training.version;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import java.util.List;
@@ -21,7 +22,11 @@ public record TrainingRecipe(long after, Model model, FrozenQuery source) {
                 source,
                 model.encoding(store),
                 model.options().seed(),
-                model.options().batchSize());
+                model.options().batchSize(),
+                model.options()
+                        .validation()
+                        .flatMap(ValidationOptions::condition)
+                        .map(_ -> source.running(model.definition().heldOutSource())));
     }
 
     /** What a record of the recipe must keep alive. */

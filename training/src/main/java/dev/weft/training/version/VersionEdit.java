@@ -61,7 +61,7 @@ public final class VersionEdit {
     }
 
     /**
-     * Publishes a version. Only a person asks that for one which is no better than a constant, and so overrules that verdict for good.
+     * Publishes a version at a person's word, which overrules its verdict for good. All else goes through {@link #offer}.
      *
      * @throws ModelException if the version is untrained, or a later one is published
      */
@@ -79,15 +79,26 @@ public final class VersionEdit {
         if (record.standing().flaw().isPresent()) {
             tags = tags.accepting(version);
         }
+        if (tags.withholds()) {
+            tags = tags.passingOver(versions.subMap(tags.published().orElse(-1L), false, version, false)
+                    .keySet());
+        }
         return put(Tags.PUBLISHED, version);
     }
 
-    /** Publishes the version with which a clone or an import begins, unless it has a flaw. */
-    public VersionEdit publishIfFit(Version version) {
-        if (version.isUntrained()) {
-            return this;
-        }
-        return version.standing().flaw().isPresent() ? withhold(version.number()) : publish(version.number());
+    /** The one decision to publish where no person has: by the standing that the version's checks have left in its record. */
+    public VersionEdit offer(long version) {
+        return versions.get(version).standing().flaw().isEmpty() ? publish(version) : this;
+    }
+
+    /** Offers the version with which a clone or an import begins. If it is trained and yet unfit, it is withheld here too. */
+    public VersionEdit offerFirst(Version version) {
+        offer(version.number());
+        return isPublished(version.number()) || version.isUntrained() ? this : withhold(version.number());
+    }
+
+    public boolean isPublished(long version) {
+        return tags.published().equals(Optional.of(version));
     }
 
     /** Notes that a job's result was meant to be published, and is not. */

@@ -39,11 +39,7 @@ public final class Versions {
 
     /** @throws ModelException if there is no such version */
     public static Version get(Snapshot snapshot, Model model, VersionSelector selector) {
-        Version version = recorded(snapshot, model, selector);
-        // A version's record never changes once its job has ended, so the tags say whether its flaw still counts.
-        return Tags.of(snapshot, model).accepted().contains(version.number())
-                ? version.judged(standing -> standing.withFlaw(Optional.empty()))
-                : version;
+        return Tags.of(snapshot, model).asJudged(recorded(snapshot, model, selector));
     }
 
     private static Version recorded(Snapshot snapshot, Model model, VersionSelector selector) {

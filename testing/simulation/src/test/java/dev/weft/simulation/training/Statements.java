@@ -62,7 +62,8 @@ record Statements(World world, Boot gateway) {
                     List.of(),
                     Optional.empty(),
                     false,
-                    List.of());
+                    List.of(),
+                    0);
             FileRef file = gateway.store
                     .write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(encoding)))
                     .ref();

@@ -8,6 +8,7 @@ import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.InputOptions;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -86,7 +87,8 @@ public final class EncodingFitter {
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
                 true,
-                IntStream.range(0, roles.crossed().size()).mapToObj(this::cross).toList());
+                IntStream.range(0, roles.crossed().size()).mapToObj(this::cross).toList(),
+                SampleWeights.exponentFor(profile.largestWeight()));
     }
 
     private Cross cross(int index) {
@@ -164,6 +166,8 @@ public final class EncodingFitter {
         List<String> classes = counts.keySet().stream().sorted(order).toList();
         List<Double> weights = new ArrayList<>(Collections.nCopies(classes.size(), 1.0));
         options.classWeights().forEach((name, weight) -> weights.set(classNamed(name, classes, order, label), weight));
+        int exponent = SampleWeights.exponentFor(Collections.max(weights));
+        weights.replaceAll(weight -> Math.scalb(weight, -exponent));
         return new PredictionTarget.Classes(label.name(), label.type(), classes, weights);
     }
 

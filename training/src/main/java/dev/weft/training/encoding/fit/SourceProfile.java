@@ -19,8 +19,8 @@ import java.util.Optional;
 
 /** What has been seen of a source's columns. Profiles of any parts of the source merge into the same whole. */
 public final class SourceProfile {
-    static final int CLASSES_MAX = 1 << 16;
-    static final int CLASS_CHARACTERS_MAX = 4_000_000;
+    public static final int CLASSES_MAX = 1 << 16;
+    public static final int CLASS_CHARACTERS_MAX = 4_000_000;
     private static final int TALLIED_VALUES_MAX = 8192;
 
     /** The columns of text share this equally. Each thread of a survey keeps a profile, outside the engine's accounts. */
@@ -60,6 +60,9 @@ public final class SourceProfile {
 
     @JsonProperty
     private long skippedRows;
+
+    @JsonProperty
+    private double largestWeight;
 
     @JsonCreator
     private SourceProfile(
@@ -111,7 +114,9 @@ public final class SourceProfile {
         if (roles.hasWeight()) {
             // Reading a weight checks it, so a bad one is found now and not in the night.
             for (int row : labelled) {
-                SampleWeights.of(roles.columns().get(roles.weight()).name(), page.column(roles.weight()), row);
+                largestWeight = Math.max(
+                        largestWeight,
+                        SampleWeights.of(roles.columns().get(roles.weight()).name(), page.column(roles.weight()), row));
             }
         }
         if (roles.hasLabel() && roles.regression()) {
@@ -148,6 +153,7 @@ public final class SourceProfile {
     public void add(SourceProfile other) {
         rows += other.rows;
         skippedRows += other.skippedRows;
+        largestWeight = Math.max(largestWeight, other.largestWeight);
         for (int cross = 0; cross < crosses.size(); cross++) {
             crosses.get(cross).add(other.crosses.get(cross));
         }
@@ -188,6 +194,10 @@ public final class SourceProfile {
 
     long rows() {
         return rows;
+    }
+
+    double largestWeight() {
+        return largestWeight;
     }
 
     long skippedRows() {

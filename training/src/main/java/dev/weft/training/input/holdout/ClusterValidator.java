@@ -17,6 +17,7 @@ import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.LostFileException;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
@@ -133,6 +134,23 @@ public final class ClusterValidator implements Validator {
         } catch (UnreadableFileException _) {
             return false;
         }
+    }
+
+    @Override
+    public boolean areLost(FileRef rows) {
+        try {
+            for (List<FileRef> files : Lists.partition(store.readManifest(rows).children(), FILES_READ_AT_ONCE)) {
+                FanOut.run(files, store::readAll);
+            }
+            return false;
+        } catch (LostFileException _) {
+            return true;
+        }
+    }
+
+    @Override
+    public boolean lackFeaturesOf(Model model, FileRef rows) {
+        return FeaturesAtHand.lackSome(model.encoding(store), contentsOf(store.readManifest(rows)).columns);
     }
 
     private FileRef draw(TrainingRecipe recipe, Lease lease) {

@@ -16,7 +16,13 @@ import java.util.stream.IntStream;
 
 /** A version's features among rows that may have been drawn under another definition. One that they lack, or have in another form, is NULL. */
 record FeaturesAtHand(List<SourceColumn> columns, RowPage page) {
-    static FeaturesAtHand of(Encoding encoding, List<SourceColumn> drawn, RowPage rows) {
+    static boolean lackSome(Encoding encoding, List<SourceColumn> drawn) {
+        return !encoding.features().stream()
+                .map(Feature::column)
+                .allMatch(positionsOfReadable(encoding, drawn)::containsKey);
+    }
+
+    private static Map<String, Integer> positionsOfReadable(Encoding encoding, List<SourceColumn> drawn) {
         Map<String, String> types = FittedTypes.of(encoding);
         Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (int position = 0; position < drawn.size(); position++) {
@@ -25,6 +31,11 @@ record FeaturesAtHand(List<SourceColumn> columns, RowPage page) {
                 positions.put(column.name(), position);
             }
         }
+        return positions;
+    }
+
+    static FeaturesAtHand of(Encoding encoding, List<SourceColumn> drawn, RowPage rows) {
+        Map<String, Integer> positions = positionsOfReadable(encoding, drawn);
         List<SourceColumn> columns = new ArrayList<>();
         List<Cells> cells = new ArrayList<>();
         for (Feature feature : encoding.features()) {

@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowPage;
@@ -20,7 +19,7 @@ public record CopyNumbering(
         return new CopyNumbering(
                 encoding.columns(),
                 encoding.id().map(Encoding.Id::column),
-                encoding.holdout(),
+                Holdout.of(encoding),
                 encoding.rows(),
                 encoding.storedRows());
     }
@@ -43,7 +42,7 @@ public record CopyNumbering(
         if (id.isEmpty() || holdout.isEmpty()) {
             return true;
         }
-        Cells ids = rows.column(columns.indexOf(id.get()));
-        return ids.isNull(row) || holdout.get().takes(ids.hash(row));
+        int ids = columns.indexOf(id.get());
+        return rows.column(ids).isNull(row) || holdout.get().takes(rows.sideHash(ids, row));
     }
 }

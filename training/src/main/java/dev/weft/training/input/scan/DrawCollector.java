@@ -2,12 +2,10 @@ package dev.weft.training.input.scan;
 
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.RowCounter;
-import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.drift.DriftMeter;
-import dev.weft.training.encoding.drift.DriftSums;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.Shelves.Shelf;
@@ -33,8 +31,8 @@ final class DrawCollector implements ScanCollector {
     private final SpoolPieceWriter hashes;
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong rowsBefore = new AtomicLong();
-    private final AtomicReference<RowCounts> counts = new AtomicReference<>(RowCounts.NONE);
-    private final AtomicReference<DriftSums> drift = new AtomicReference<>(DriftSums.NONE);
+    private final AtomicReference<Findings> findings = new AtomicReference<>(Findings.NONE);
+    private volatile boolean weighs;
 
     DrawCollector(SourceScan.Draw draw, Shelves shelves) {
         this.draw = draw;
@@ -91,6 +89,9 @@ final class DrawCollector implements ScanCollector {
             if (draw.counting()) {
                 meter.add(page, Arrays.copyOf(usable, count));
             }
+            if (!weighs && Arrays.stream(usable, 0, count).anyMatch(row -> reader.weighs(page, row))) {
+                weighs = true;
+            }
             if (rows.addAndGet(count) > draw.rowsMax()) {
                 return;
             }
@@ -116,8 +117,7 @@ final class DrawCollector implements ScanCollector {
         public void finish() {
             laneRows.flush();
             laneHashes.flush();
-            counts.accumulateAndGet(counter.counts(), RowCounts::plus);
-            drift.accumulateAndGet(meter.finish(), DriftSums::plus);
+            findings.accumulateAndGet(new Findings(counter.counts(), meter.finish()), Findings::plus);
         }
     }
 
@@ -129,7 +129,7 @@ final class DrawCollector implements ScanCollector {
                 Arrays.stream(drawn.rowsBySlot()).sum(),
                 drawn.bytesBySlot(),
                 hashes.bytesBySlot(),
-                counts.get(),
-                drift.get()));
+                findings.get(),
+                weighs));
     }
 }

@@ -1,8 +1,5 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.training.encoding.RowCounts;
-import dev.weft.training.encoding.drift.DriftSums;
-
 /**
  * What one node found in a {@link SourceScan.Draw}. Every row is counted in its home segment.
  *
@@ -10,8 +7,8 @@ import dev.weft.training.encoding.drift.DriftSums;
  * @param rowsBefore those of the window's first pass that come before the window
  * @param rowsInside those in the window, which take {@code segmentBytes} in each of its segments
  * @param hashBytes the size of each bucket of hashes
- * @param counts of all rows, if the draw is counting
- * @param drift of the same rows
+ * @param findings of all rows, if the draw is counting
+ * @param weighs whether any of the rows that can be trained on counts in a loss
  */
 public record DrawResult(
         long rows,
@@ -19,5 +16,5 @@ public record DrawResult(
         long rowsInside,
         long[] segmentBytes,
         long[] hashBytes,
-        RowCounts counts,
-        DriftSums drift) {}
+        Findings findings,
+        boolean weighs) {}

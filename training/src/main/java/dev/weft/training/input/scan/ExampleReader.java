@@ -39,6 +39,10 @@ public final class ExampleReader {
                 && (holdout.isEmpty() || holdout.get().holdsOut(rowPage, row));
     }
 
+    boolean weighs(RowPage rowPage, int row) {
+        return examples.weighs(rowPage, row, label(rowPage, row));
+    }
+
     void write(SourceScan.Payload payload, RowPage rowPage, int row, ByteSink out) {
         switch (payload) {
             case EXAMPLE -> examples.write(rowPage, row, label(rowPage, row), out);

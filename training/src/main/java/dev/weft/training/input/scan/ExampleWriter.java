@@ -8,9 +8,11 @@ import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.KeyEncoder;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.scoring.metrics.Metrics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,12 @@ final class ExampleWriter {
         void write(Cells cells, int row, ByteSink out);
     }
 
+    /** A float holds the sum of any batch of such weights, and a loss is divided by no less than the smaller. */
+    private static final double WEIGHT_MAX = 0x1p104;
+
+    private static final double WEIGHT_MIN = 1e-37;
+
+    private final Optional<PredictionTarget> target;
     private final boolean classified;
     private final Optional<SampleWeights> weights;
     private final int[] positions;
@@ -29,6 +37,7 @@ final class ExampleWriter {
 
     ExampleWriter(Encoding encoding, List<SourceColumn> columns) {
         FeatureEncoder.check(encoding, columns);
+        target = encoding.target();
         classified = ExampleFormat.of(encoding).classified();
         weights = encoding.sampleWeight().map(_ -> new SampleWeights(encoding, columns));
         positions = encoding.features().stream()
@@ -40,6 +49,15 @@ final class ExampleWriter {
                 .toList();
     }
 
+    /** Whether a row with a known label counts in a loss. */
+    boolean weighs(RowPage page, int row, double label) {
+        return weights.map(own -> own.of(page, row)).orElse(1f) * classWeight(label) >= WEIGHT_MIN;
+    }
+
+    private double classWeight(double label) {
+        return target.isPresent() ? Metrics.classWeight(target.get(), label) : 1;
+    }
+
     void write(RowPage page, int row, double label, ByteSink out) {
         if (classified) {
             out.putVarint((int) label);
@@ -47,7 +65,11 @@ final class ExampleWriter {
             out.putFloat((float) label);
         }
         if (weights.isPresent()) {
-            out.putFloat(weights.get().of(page, row));
+            float weight = weights.get().of(page, row);
+            if (weight * classWeight(label) > WEIGHT_MAX) {
+                throw weights.get().tooLarge();
+            }
+            out.putFloat(weight);
         }
         for (int feature = 0; feature < writers.length; feature++) {
             writers[feature].write(page.column(positions[feature]), row, out);

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.store.FileRef;
+import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
@@ -16,11 +17,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Keeps the held-out rows of lowest rank that this node sees. A row's rank is a seeded hash of its values, so the lowest
+ * Keeps the rows of lowest rank that this node sees. A row's rank is a seeded hash of its values, so the lowest
  * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Copies are
  * numbered, and so have ranks of their own. The values wait in a temporary file.
  */
@@ -37,7 +40,7 @@ final class HoldoutCollector implements ScanCollector {
         long copies;
     }
 
-    private final SourceScan.Hold hold;
+    private final SourceScan.Lowest task;
 
     /** By rank, and then by digest, since different rows can share a rank. */
     private final NavigableMap<Long, Map<Long, Kept>> kept = new TreeMap<>();
@@ -45,14 +48,48 @@ final class HoldoutCollector implements ScanCollector {
     private final TemporaryFile values;
     private volatile long rankMax;
 
-    HoldoutCollector(SourceScan.Hold hold, Path temporary) {
-        this.hold = hold;
-        this.rankMax = hold.rankMax();
+    HoldoutCollector(SourceScan.Lowest task, Path temporary) {
+        this.task = task;
+        this.rankMax = task.rankMax();
         values = new TemporaryFile(temporary);
     }
 
     @Override
     public ScanLane open(List<SourceColumn> columns) {
+        return switch (task) {
+            case SourceScan.Hold hold -> open(hold, columns);
+            case SourceScan.Sample sample -> open(sample, columns);
+        };
+    }
+
+    private ScanLane open(SourceScan.Sample sample, List<SourceColumn> columns) {
+        return page -> {
+            boolean[] wanted = new boolean[page.size()];
+            sample.wanted().forEach((name, values) -> {
+                int position = SourceColumn.positionOf(name, columns);
+                markRowsWith(values, columns.get(position), page.column(position), wanted);
+            });
+            long[] contents = RowHashes.ofEach(page);
+            for (int row = 0; row < page.size(); row++) {
+                long rank = (RowHashes.combine(SALT, contents[row]) >>> 1) + (wanted[row] ? Long.MIN_VALUE : 0);
+                if (rank <= rankMax) {
+                    keep(rank, StoredRows.write(columns, page, row));
+                }
+            }
+        };
+    }
+
+    private static void markRowsWith(Set<String> values, SourceColumn column, Cells cells, boolean[] marks) {
+        IntStream.range(0, marks.length).filter(row -> !cells.isNull(row)).forEach(row -> {
+            if (column.kind() == SourceColumn.Kind.BAG) {
+                cells.terms(row, (term, _) -> marks[row] |= values.contains(term));
+            } else {
+                marks[row] |= values.contains(cells.text(row));
+            }
+        });
+    }
+
+    private ScanLane open(SourceScan.Hold hold, List<SourceColumn> columns) {
         ExampleReader examples = new ExampleReader(hold.encoding(), columns);
         long salt = RowHashes.combine(SALT, hold.seed());
         return page -> {
@@ -60,16 +97,19 @@ final class HoldoutCollector implements ScanCollector {
             for (int row = 0; row < page.size(); row++) {
                 long rank = RowHashes.combine(salt, page.ofThisCopy(contents[row], row));
                 if (rank <= rankMax && examples.isHeldOut(page, row)) {
-                    byte[] stored = StoredRows.write(columns, page, row);
-                    keep(rank, RowHashes.digest(ByteBuffer.wrap(stored)), stored);
+                    keep(rank, StoredRows.write(columns, page, row));
                 }
             }
         };
     }
 
+    private void keep(long rank, byte[] row) {
+        keep(rank, RowHashes.digest(ByteBuffer.wrap(row)), row);
+    }
+
     private synchronized void keep(long rank, long digest, byte[] row) {
         kept.computeIfAbsent(rank, _ -> HashMap.newHashMap(1)).computeIfAbsent(digest, _ -> append(row)).copies++;
-        if (kept.size() > hold.rows()) {
+        if (kept.size() > task.rows()) {
             kept.pollLastEntry();
             rankMax = kept.lastKey();
         }

@@ -48,14 +48,14 @@ final class HoldoutSides {
     /** A row with an id goes by that alone, so that it stays on its side when it is updated. */
     boolean holdsOut(RowPage page, int row) {
         if (idColumn >= 0 && !page.column(idColumn).isNull(row)) {
-            return holdout.takes(page.column(idColumn).hash(row));
+            return holdout.takes(page.sideHash(idColumn, row));
         }
         if (rounded.isPresent()) {
             throw refusalOf(rounded.get());
         }
         long content = 0;
         for (int column : hashed) {
-            content = RowHashes.combine(content, page.column(column).hash(row));
+            content = RowHashes.combine(content, page.sideHash(column, row));
         }
         boolean heldOut = holdout.takes(page.ofThisCopy(content, row));
         if (!exactHashes && heldOut != holdout.takes(content)) {

@@ -93,12 +93,12 @@ public final class ScanResult implements AutoCloseable {
     }
 
     /**
-     * Has the nodes of a {@link SourceScan.Hold} put the rows of the lowest ranks among them all in the store. They are asked
+     * Has the nodes of a {@link SourceScan.Lowest} put the rows of the lowest ranks among them all in the store. They are asked
      * a few at a time, and each only for the ranks that can still be among the lowest, so little travels however many there are.
      *
      * @return nothing if the scan passed over rows that turn out to be needed
      */
-    public Optional<List<FileRef>> sealLowest(SourceScan.Hold hold, Lease lease) {
+    public Optional<List<FileRef>> sealLowest(SourceScan.Lowest hold, Lease lease) {
         int count = hold.rows();
         // A report also shows that its node has neither lost rows nor seen any twice.
         forEachReport(Boolean.class, (_, _) -> {});

@@ -9,7 +9,9 @@ import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What every node of a scan is told.
@@ -24,6 +26,8 @@ public record SourceScan(String id, Task task) {
         @Type(Draw.class),
         @Type(Gather.class),
         @Type(Validate.class),
+        @Type(SourceScan.Census.class),
+        @Type(SourceScan.Sample.class),
         @Type(SourceScan.Hold.class)
     })
     public sealed interface Task {
@@ -56,6 +60,19 @@ public record SourceScan(String id, Task task) {
             return CopyNumbering.forSides(encoding);
         }
 
+        @Override
+        public boolean encodesFewRows() {
+            return true;
+        }
+
+        @Override
+        public List<String> columns() {
+            return encoding.columns();
+        }
+    }
+
+    /** Finds how well all rows fit an encoding. */
+    public record Census(Encoding encoding) implements Task {
         @Override
         public boolean encodesFewRows() {
             return true;
@@ -127,12 +144,33 @@ public record SourceScan(String id, Task task) {
         }
     }
 
+    /** Keeps the rows of lowest rank. */
+    public sealed interface Lowest extends Task {
+        int rows();
+
+        /** Rows of a higher rank are passed over. */
+        long rankMax();
+    }
+
     /**
-     * Keeps a sample of at most so many held-out rows.
+     * Keeps a sample of at most so many different rows, of either side and with or without a label.
      *
-     * @param rankMax rows of a higher rank are passed over
+     * @param wanted by column, the categories and terms whose rows come before all others
      */
-    public record Hold(Encoding encoding, long seed, int rows, long rankMax) implements Task {
+    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows) implements Lowest {
+        @Override
+        public long rankMax() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public boolean encodesFewRows() {
+            return true;
+        }
+    }
+
+    /** Keeps a sample of at most so many held-out rows. */
+    public record Hold(Encoding encoding, long seed, int rows, long rankMax) implements Lowest {
         /** Looks only at a share of all ranks, or at all of them if the share is 1 or more. */
         public Hold amongLowest(double share) {
             return new Hold(encoding, seed, rows, (long) ((2 * share - 1) * 0x1p63));

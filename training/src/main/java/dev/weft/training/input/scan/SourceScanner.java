@@ -121,7 +121,8 @@ public final class SourceScanner {
         return switch (scan.task()) {
             case SourceScan.Survey survey -> new SurveyCollector(survey);
             case SourceScan.Validate validate -> new ValidateCollector(validate, scorers);
-            case SourceScan.Hold hold -> new HoldoutCollector(hold, scratch.resolve("holdout-" + UUID.randomUUID()));
+            case SourceScan.Census census -> new CensusCollector(census);
+            case SourceScan.Lowest hold -> new HoldoutCollector(hold, scratch.resolve("holdout-" + UUID.randomUUID()));
             case SourceScan.Count count -> new CountCollector(count);
             case SourceScan.Draw draw -> new DrawCollector(draw, shelves);
             case SourceScan.Gather gather -> new GatherCollector(gather, shelves, store);

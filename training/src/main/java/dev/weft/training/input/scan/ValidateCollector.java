@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.LabelEncoder;
@@ -10,20 +9,17 @@ import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.metrics.Metrics;
 import java.util.List;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /** Scores the held-out rows where they are read, and reports their {@link Metrics}. */
 final class ValidateCollector implements ScanCollector {
-    private final ExecutorService threads;
+    private final Scorers scorers;
     private final Scorer scorer;
     private final Metrics total;
 
     ValidateCollector(SourceScan.Validate validate, Scorers scorers) {
-        threads = scorers.threads();
+        this.scorers = scorers;
         scorer = scorers.of(validate.subject());
         total = Metrics.empty(
                 scorer.target().orElseThrow(),
@@ -40,26 +36,13 @@ final class ValidateCollector implements ScanCollector {
             int[] held = IntStream.range(0, rows.size())
                     .filter(row -> exampleReader.isHeldOut(rows, row))
                     .toArray();
-            await(threads.submit(() -> scorer.score(
+            scorers.onOwnThread(Executors.callable(() -> scorer.score(
                     features,
                     rows,
                     held,
                     (index, prediction) ->
                             add(labels.actual(rows, held[index]), prediction, weights.of(rows, held[index])))));
         };
-    }
-
-    private static void await(Future<?> scoring) {
-        try {
-            scoring.get();
-        } catch (InterruptedException _) {
-            scoring.cancel(true);
-            Thread.currentThread().interrupt();
-            throw new CancellationException("Scoring was cancelled");
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
-            throw new IllegalStateException(e.getCause());
-        }
     }
 
     private synchronized void add(double label, double[] prediction, double weight) {

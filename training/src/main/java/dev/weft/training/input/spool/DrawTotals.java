@@ -1,11 +1,9 @@
 package dev.weft.training.input.spool;
 
-import dev.weft.training.encoding.RowCounts;
-import dev.weft.training.encoding.drift.DriftMeter;
-import dev.weft.training.encoding.drift.DriftSums;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.DrawResult;
+import dev.weft.training.input.scan.Findings;
 import dev.weft.training.input.scan.SealedPiece;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
@@ -25,8 +23,8 @@ final class DrawTotals {
     private long rowsBefore;
     private long rowsInside;
     private Tally repeats = Tally.NONE;
-    private RowCounts counts = RowCounts.NONE;
-    private DriftSums drift = DriftSums.NONE;
+    private Findings findings = Findings.NONE;
+    private boolean weighs;
 
     DrawTotals(SourceScan.Draw draw) {
         this.draw = draw;
@@ -41,8 +39,8 @@ final class DrawTotals {
 
     void add(String node, DrawResult result) {
         rows += result.rows();
-        counts = counts.plus(result.counts());
-        drift = drift.plus(result.drift());
+        findings = findings.plus(result.findings());
+        weighs |= result.weighs();
         rowsBefore += result.rowsBefore();
         rowsInside += result.rowsInside();
         addUp(segmentBytes, result.segmentBytes());
@@ -63,8 +61,12 @@ final class DrawTotals {
         return rows;
     }
 
-    RowCounts counts() {
-        return counts.withDrifted(DriftMeter.driftedColumns(draw.encoding(), drift));
+    Findings findings() {
+        return findings;
+    }
+
+    boolean weighs() {
+        return weighs;
     }
 
     Tally repeats() {

@@ -9,6 +9,7 @@ import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.Dealing;
 import dev.weft.training.input.scan.DrawResult;
+import dev.weft.training.input.scan.Findings;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SealedPiece;
 import dev.weft.training.input.scan.SourceEngine;
@@ -124,7 +125,11 @@ final class SourceSampler {
             boolean guessed = !rowsCounted;
             learnRows(totals.rows());
             if (draw.counting()) {
-                counts = Optional.of(totals.counts());
+                if (!totals.weighs()) {
+                    throw new FeedException(
+                            "Every row to train on has a weight of 0, or one too small to count; mend the weights, or REFIT the model to their new size");
+                }
+                counts = Optional.of(totals.findings().plus(ofRowsLeftOut()).ofWholeSource(spec.encoding()));
             }
             if (!shuffle().equals(draw.window().shuffle()) || rows > draw.rowsMax()) {
                 LOG.info("Sampling again: the source has %d rows, far from what was expected", rows);
@@ -149,6 +154,16 @@ final class SourceSampler {
             strays = dealing.storeStrays(lease);
         }
         return Optional.of(index(draw, totals, gather(draw, totals, strays, gatheredBytesMax, lease)));
+    }
+
+    private Findings ofRowsLeftOut() {
+        List<Findings> ofNodes = new ArrayList<>();
+        spec.leftOut().ifPresent(query -> {
+            try (ScanResult scan = ScanResult.of(node, sourceEngine, query, new SourceScan.Census(spec.encoding()))) {
+                scan.forEachReport(Findings.class, (_, found) -> ofNodes.add(found));
+            }
+        });
+        return ofNodes.stream().reduce(Findings.NONE, Findings::plus);
     }
 
     private List<SealedPiece> gather(

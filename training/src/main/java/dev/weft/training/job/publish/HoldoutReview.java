@@ -21,7 +21,6 @@ import io.airlift.log.Logger;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +34,9 @@ final class HoldoutReview {
 
     /** Small declines, each within the margin, may add up to this many margins. */
     private static final int MARGINS_OF_DECLINE = 3;
+
+    /** The losses of one version on two samples of like rows seldom differ by a larger share. */
+    private static final double SAMPLES_DIFFER_BY = 0.15;
 
     private final Store store;
     private final Validator validator;
@@ -80,7 +82,7 @@ final class HoldoutReview {
         for (Version rival :
                 Stream.concat(own.stream(), published.stream()).distinct().toList()) {
             float loss = lossTonight(result, tonight);
-            float toBeat = lossTonight(rival, tonight);
+            float toBeat = lossOfRival(rival, tonight);
             if (loss >= toBeat) {
                 return withheld(
                         result,
@@ -172,7 +174,7 @@ final class HoldoutReview {
     private HoldoutVerdict compareWithPublished(Version result, FileRef tonight) {
         Optional<Version> incumbent =
                 Versions.published(snapshot, model).filter(version -> version.number() < result.number());
-        if (incumbent.isEmpty() || job.terms().unpublished()) {
+        if (incumbent.isEmpty()) {
             return new HoldoutVerdict(Optional.of(result), Optional.empty());
         }
         Version published = incumbent.get();
@@ -183,10 +185,10 @@ final class HoldoutReview {
                             .formatted(published.number()));
         }
         float loss = lossTonight(result, tonight);
-        float publishedLoss = lossTonight(published, tonight);
+        float publishedLoss = lossOfRival(published, tonight);
         float decline = published.standing().declineAfter(publishedLoss, loss);
         return compare(result, loss, published, publishedLoss, "tonight's held-out rows")
-                .or(() -> compareOnEarlierRows(result, published))
+                .or(() -> compareOnEarlierRows(result, published, publishedLoss))
                 .or(() -> loss > publishedLoss ? objectionToDecline(result, decline) : Optional.empty())
                 .map(reason -> withheld(result.judged(standing -> standing.withDecline(0)), reason))
                 .orElseGet(() -> new HoldoutVerdict(
@@ -194,21 +196,58 @@ final class HoldoutReview {
     }
 
     /** Tonight's rows may be as corrupt as those that the result was trained on, and would then make it look better. */
-    private Optional<String> compareOnEarlierRows(Version result, Version published) {
+    private Optional<String> compareOnEarlierRows(Version result, Version published, float publishedTonight) {
+        String which = "the held-out rows kept with the published version";
         TrainingRecipe earlier = Versions.recipeOf(snapshot, model, published);
-        Function<Version, Float> onEarlier;
-        if (scansAllRows() && earlier.source().hasSameTablesAs(recipe.source())) {
-            onEarlier = version -> lossOfAllRows(earlier, version);
-        } else {
-            FileRef rows = validator.heldOutRows(earlier, published.heldOut(), lease);
-            onEarlier = version -> loss(version, rows);
+        if (scansAllRows()
+                && !published.standing().refitted()
+                && earlier.source().hasSameTablesAs(recipe.source())) {
+            return compare(result, lossOfAllRows(earlier, result), published, lossOfAllRows(earlier, published), which);
         }
-        return compare(
-                result,
-                onEarlier.apply(result),
-                published,
-                onEarlier.apply(published),
-                "the held-out rows kept with the published version");
+        Optional<FileRef> kept = validator.rowsKeptWith(published, earlier, lease);
+        if (kept.isEmpty()) {
+            return Optional.of(
+                    "The published version, %d, has no held-out rows from before its refit, so nothing shows that tonight's data is sound; look at that, and PUBLISH version %d"
+                            .formatted(published.number(), result.number()));
+        }
+        float publishedThen = loss(published, kept.get());
+        return compare(result, loss(result, kept.get()), published, publishedThen, which)
+                .filter(_ -> feedsResult(kept.get(), published)
+                        || !doesAsWellTonight(publishedThen, publishedTonight, result));
+    }
+
+    /** Rows from before a refit may lack what the result has learned to rely on, so that it does badly on them however good it is. */
+    private boolean feedsResult(FileRef earlierRows, Version published) {
+        return !validator.lackFeaturesOf(model, earlierRows) && !derivesOtherwise(definedFor(published));
+    }
+
+    /** Tonight's rows are sound if the published version, which has learned nothing from tonight, predicts them as it did its own. */
+    private boolean doesAsWellTonight(float then, float tonight, Version result) {
+        return tonight <= then * (1 + SAMPLES_DIFFER_BY)
+                && tonight
+                        < validator.lossOfBestConstant(
+                                model, result.heldOut().orElseThrow().rows());
+    }
+
+    /** Tonight's rows have passed the model's TRANSFORM. Where they mislead a version that has another, that gets a sample of its own. */
+    private float lossOfRival(Version rival, FileRef tonight) {
+        float loss = lossTonight(rival, tonight);
+        if (!derivesOtherwise(definedFor(rival))) {
+            return loss;
+        }
+        try {
+            float onItsOwn =
+                    loss(rival, validator.heldOutRows(recipe.withModel(definedFor(rival)), Optional.empty(), lease));
+            return loss > onItsOwn * (1 + SAMPLES_DIFFER_BY) ? onItsOwn : loss;
+        } catch (FeedException | EncodingException _) {
+            // Its TRANSFORM no longer suits the tables, which may be why it was replaced.
+            return loss;
+        }
+    }
+
+    private boolean derivesOtherwise(Model other) {
+        return other.definition().source().equals(model.definition().source())
+                && !other.definition().transform().equals(model.definition().transform());
     }
 
     private float lossTonight(Version version, FileRef tonight) {

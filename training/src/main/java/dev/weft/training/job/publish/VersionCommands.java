@@ -3,6 +3,7 @@ package dev.weft.training.job.publish;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
@@ -15,7 +16,6 @@ import dev.weft.training.model.Provenance;
 import dev.weft.training.source.Reading;
 import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.HoldoutTrend;
-import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
@@ -23,28 +23,31 @@ import dev.weft.training.version.Versions;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** What a user can do with a model's versions, on any gateway. None of it copies a block. */
 public record VersionCommands(ClusterNode cluster, Store store) {
     /** Commits an old version's content as the next version, and publishes that. */
     public void restore(ModelRef wanted, VersionSelector selector) {
-        restore(wanted, selector, UnaryOperator.identity());
+        restore(wanted, selector, (recipe, _) -> recipe);
     }
 
     /** Does the same, with a change to the old version's recipe that leaves its predictions as they are. */
-    public void restore(ModelRef wanted, VersionSelector selector, UnaryOperator<TrainingRecipe> adapted) {
+    public void restore(
+            ModelRef wanted, VersionSelector selector, BiFunction<TrainingRecipe, Lease, TrainingRecipe> adapted) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = wanted.get(pin.snapshot());
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
             Version original = Versions.get(pin.snapshot(), model, selector);
-            original.standing().flaw().ifPresent(flaw -> {
+            original.standing().ownFlaw().ifPresent(flaw -> {
                 throw ModelException.invalid(
                         "%s, and a restore would publish it; CLONE that version to train on from it",
                         flaw.of(original.number()));
             });
-            TrainingRecipe recipe = adapted.apply(Versions.recipeOf(pin.snapshot(), model, original));
+
             try (OpenLease open = store.openLease("RESTORE VERSION of model " + model.name())) {
+                TrainingRecipe recipe = adapted.apply(Versions.recipeOf(pin.snapshot(), model, original), open.lease());
                 Version restored = new SharedContent(store)
                         .restored(
                                 pin.snapshot(),
@@ -107,13 +110,11 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                     .map(version -> version.clonedFrom(model.name(), version.trend()));
             best.ifPresent(new SharedContent(store)::requireTwoCopies);
             Version first = original.clonedFrom(model.name(), trend).endingJob();
-            Tags tags = Tags.of(pin.snapshot(), model);
-            boolean withheld =
-                    tags.withholds() && original.number() > tags.published().orElse(-1L);
+
             return cluster.catalog().update(snapshot -> {
                 cluster.membership().probeMajority(snapshot);
-                return complete.apply(ModelChanges.createClone(
-                                snapshot, clone, recipe, best, first.asOf(Instant.now()), withheld))
+                return complete.apply(
+                                ModelChanges.createClone(snapshot, clone, recipe, best, first.asOf(Instant.now())))
                         .build();
             });
         }

@@ -173,8 +173,13 @@ public final class Jobs {
         Transaction.Builder transaction = guarded(snapshot, run, version, lease);
         counts.filter(_ -> job.counts().isEmpty() && version.number() > 0)
                 .ifPresent(found -> put(transaction, job.counted(found)));
+        Version checkpoint = Judgement.ofCheckpoint(
+                recipe.model(),
+                Versions.latest(snapshot, recipe.model()),
+                version,
+                job.counts().or(() -> counts).filter(_ -> version.number() > 0));
         return new VersionEdit(transaction, recipe.model())
-                .append(recipe, version)
+                .append(recipe, checkpoint)
                 .apply()
                 .build();
     }
@@ -230,13 +235,8 @@ public final class Jobs {
         TrainingRecipe recipe = job.recipe().orElseThrow();
         VersionEdit edit = new VersionEdit(transaction.requireUnchanged(key(job.id())), recipe.model());
         Optional<Version> latest = Versions.latest(snapshot, recipe.model());
-        Optional<Version> result = verdict.result()
-                .or(() -> latest)
-                .filter(job::hasMade)
-                .map(version -> version.endingJob()
-                        .judged(standing -> job.counts()
-                                .map(counts -> standing.withUnlabelledShare(counts.shareOf(counts.unlabelled())))
-                                .orElse(standing)));
+        Judgement judgement = Judgement.of(snapshot, job, error, verdict);
+        Optional<Version> result = judgement.result();
         result.ifPresent(version -> {
             long parent = Versions.latestNumber(snapshot, recipe.model());
             if (version.number() > parent) {
@@ -245,19 +245,18 @@ public final class Jobs {
                 edit.replace(version);
             }
         });
-        Optional<String> objection = Objections.to(job, error, result, Versions.published(snapshot, recipe.model()))
-                .or(verdict::objection);
-        if (objection.isEmpty()) {
-            edit.publish(result.orElseThrow().number());
-        } else if (undoing.isPresent()) {
+        Optional<String> objection = judgement.objection();
+        if (undoing.isPresent()) {
             TrainingRecipe before = Versions.recipeOf(snapshot, recipe.model(), latest.orElseThrow());
             edit.append(
                     before.following(result.orElseThrow().number()),
                     undoing.get().asOf(now));
-            objection = verdict.objection()
-                    .or(() -> Objections.toSourceOf(job, Versions.published(snapshot, recipe.model())))
-                    .map(reason -> "%s. The model keeps its options, and its weights as version %d"
-                            .formatted(reason, undoing.get().number()));
+            objection = objection.map(reason -> "%s. The model keeps its options, and its weights as version %d"
+                    .formatted(reason, undoing.get().number()));
+        } else if (job.terms().unpublished()) {
+            objection = objection.or(() -> Optional.of("The job was started with publish = false"));
+        } else if (objection.isEmpty()) {
+            edit.offer(result.orElseThrow().number());
         } else if (job.isMeantToPublish()) {
             result.ifPresent(version -> edit.withhold(version.number()));
         }

@@ -9,13 +9,11 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelComment;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
-import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** How models are created, altered and dropped. None of it may happen to a model that is being trained. */
@@ -50,7 +48,7 @@ public final class ModelChanges {
                 Jobs.requireIdle(Transaction.on(snapshot), seen).requireUnchangedUnder(Member.PREFIX);
         new VersionEdit(transaction, recipe.model())
                 .append(recipe, version.endingJob())
-                .publishIfFit(version)
+                .offerFirst(version)
                 .apply();
         return Models.put(transaction, recipe.model());
     }
@@ -81,19 +79,14 @@ public final class ModelChanges {
     }
 
     /**
-     * Gives a model another definition, and a next version that suits it. The caller must have heard from a majority of this
+     * Gives a model another definition, and a next version that suits it. A promoted version is published. Any other is offered in
+     * place of the one that it was made from, if that is published. The caller must have heard from a majority of this
      * snapshot's members since the version's files were synced.
      *
      * @param recipe defines the new version, and follows the one that was the latest when it was made
-     * @param publishes is told whether that one is published, and says whether the new one is
      */
     public static Transaction.Builder redefine(
-            Snapshot snapshot,
-            Model seen,
-            Model next,
-            TrainingRecipe recipe,
-            Version version,
-            Predicate<Boolean> publishes) {
+            Snapshot snapshot, Model seen, Model next, TrainingRecipe recipe, Version version) {
         checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
         requireAsSeen(snapshot, seen);
         Transaction.Builder transaction =
@@ -103,12 +96,19 @@ public final class ModelChanges {
                     ModelException.Reason.BUSY,
                     "Model '%s' got another version meanwhile; nothing was changed".formatted(seen.name()));
         }
+        return Models.put(redefinition(transaction, next, recipe, version).apply(), next);
+    }
+
+    /** What {@link #redefine} does to the versions and tags. */
+    public static VersionEdit redefinition(
+            Transaction.Builder transaction, Model next, TrainingRecipe recipe, Version version) {
         var edit = new VersionEdit(transaction, next).append(recipe, version);
-        if (publishes.test(Tags.of(snapshot, seen).published().equals(Optional.of(recipe.after())))
-                && !version.isUntrained()) {
+        if (version.origin().orElseThrow().kind() == Version.Origin.Kind.PROMOTED) {
             edit.publish(version.number());
+        } else if (edit.isPublished(recipe.after())) {
+            edit.offer(version.number());
         }
-        return Models.put(edit.apply(), next);
+        return edit;
     }
 
     /** Gives another definition to a model that has no version. */
@@ -129,19 +129,13 @@ public final class ModelChanges {
      * Creates a model whose latest version has the files of another model's.
      *
      * @param best an earlier version of the same course, to which early stopping may go back
-     * @param withheld whether the version is withheld in the other model, and so in this one too
      */
     public static Transaction.Builder createClone(
-            Snapshot snapshot,
-            Model clone,
-            TrainingRecipe ofTheContent,
-            Optional<Version> best,
-            Version version,
-            boolean withheld) {
+            Snapshot snapshot, Model clone, TrainingRecipe ofTheContent, Optional<Version> best, Version version) {
         var edit = new VersionEdit(create(snapshot, clone).requireUnchangedUnder(Member.PREFIX), clone);
         best.ifPresent(earlier -> edit.append(ofTheContent.following(earlier.number() - 1), earlier));
         edit.append(ofTheContent.following(version.number() - 1), version);
-        return (withheld ? edit.withhold(version.number()) : edit.publishIfFit(version)).apply();
+        return edit.offerFirst(version).apply();
     }
 
     /** Changes a model's tags, which is allowed while it trains. */

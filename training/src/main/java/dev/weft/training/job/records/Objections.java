@@ -1,7 +1,6 @@
 package dev.weft.training.job.records;
 
 import dev.weft.language.network.StandardNetwork.Task;
-import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.model.Model;
 import dev.weft.training.version.Standing;
 import dev.weft.training.version.Version;
@@ -18,31 +17,21 @@ final class Objections {
 
     private Objections() {}
 
-    static Optional<String> to(Job job, Optional<String> error, Optional<Version> result, Optional<Version> published) {
-        if (error.isPresent()) {
-            return Optional.of("The job failed");
+    static Optional<String> to(Version result, Model model, Optional<Version> published) {
+        if (result.isUntrained()) {
+            return Optional.of(Standing.Flaw.UNTRAINED.of(result.number()));
         }
-        if (result.isEmpty()) {
-            return Optional.of("The job made no version");
+        if (result.standing().unknownShare().isEmpty()) {
+            return Optional.of("It is not known how many rows were skipped for version %d; ALTER MODEL can PUBLISH it"
+                    .formatted(result.number()));
         }
-        if (result.get().isUntrained()) {
-            return Optional.of(Standing.Flaw.UNTRAINED.of(result.get().number()));
-        }
-        if (job.terms().unpublished()) {
-            return Optional.of("The job was started with publish = false");
-        }
-        return toSourceOf(job, published);
+        return toSkippedRows(result.standing(), model, published);
     }
 
-    static Optional<String> toSourceOf(Job job, Optional<Version> published) {
-        Model model = job.recipe().orElseThrow().model();
-        return job.counts().flatMap(counts -> toSkippedRows(counts, model, published));
-    }
-
-    private static Optional<String> toSkippedRows(RowCounts counts, Model model, Optional<Version> published) {
+    private static Optional<String> toSkippedRows(Standing result, Model model, Optional<Version> published) {
         Optional<Double> limit = model.options().publishing().skippedShareMax();
-        double unknown = (double) counts.unknownLabels() / Math.max(1, counts.rows() - counts.unlabelled());
-        if (unknown > limit.orElse(UNKNOWN_LABELS_MAX)) {
+        float unknown = result.unknownShare().orElseThrow();
+        if (unknown > limit.orElse(UNKNOWN_LABELS_MAX).floatValue()) {
             boolean amounts = model.options().task() == Task.REGRESSION;
             return Optional.of(String.format(
                     Locale.ROOT,
@@ -53,11 +42,11 @@ final class Objections {
                             : "whose class the model lacks",
                     amounts ? "range" : "classes"));
         }
-        double unlabelled = counts.shareOf(counts.unlabelled());
+        double unlabelled = result.unlabelledShare();
         double usual = Math.max(
-                model.inputs().skippedShare(),
+                model.inputs().usualSkippedShare(),
                 published.map(version -> version.standing().unlabelledShare()).orElse(0f));
-        if (unlabelled - usual > limit.orElse(RISE_OF_UNLABELLED_MAX)) {
+        if (unlabelled > (float) (usual + limit.orElse(RISE_OF_UNLABELLED_MAX))) {
             return Optional.of(String.format(
                     Locale.ROOT,
                     "The job skipped %.1f%% of the rows for a NULL label, where %.1f%% is usual; mend the labels, or ALTER MODEL %s PUBLISH to make that the usual share",

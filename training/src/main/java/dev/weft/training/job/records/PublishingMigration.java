@@ -7,11 +7,14 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.Standing;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The steps of the migration for what publishing and early stopping go by. */
 public final class PublishingMigration {
@@ -43,6 +46,63 @@ public final class PublishingMigration {
                         .isPresent())
                 .map(Version::number)
                 .findFirst();
+    }
+
+    /** Up to format 3, only a result's job tells that it was withheld, once a later version is published. */
+    public static void noteNextPassedOver(Transaction.Builder change) {
+        Snapshot snapshot = change.snapshot();
+        for (Model model : Models.all(snapshot)) {
+            Tags tags = Tags.of(snapshot, model);
+            Set<Long> withheld = Versions.lasting(snapshot, model).stream()
+                    .filter(version ->
+                            version.number() < tags.published().orElse(-1L) && wasWithheld(snapshot, version))
+                    .map(Version::number)
+                    .collect(Collectors.toSet());
+            if (!tags.passedOver().containsAll(withheld)) {
+                Tags.notePassedOver(change, model, withheld);
+                return;
+            }
+        }
+    }
+
+    private static boolean wasWithheld(Snapshot snapshot, Version version) {
+        return Jobs.find(snapshot, version.job())
+                .filter(Job::isMeantToPublish)
+                .flatMap(Job::ending)
+                .filter(ending -> ending.unpublishedBecause().isPresent())
+                .flatMap(Job.Ending::version)
+                .filter(result -> result.number() == version.number()
+                        && result.fingerprint().equals(version.fingerprint()))
+                .isPresent();
+    }
+
+    /**
+     * In format 3 a refitted version has no held-out rows, nor has a copy of it, and they would be drawn from the tables of the refit. Each
+     * gets those of the version that it was made from.
+     */
+    public static void handOnNextHeldOutRows(Transaction.Builder change) {
+        Snapshot snapshot = change.snapshot();
+        for (Model model : Models.all(snapshot)) {
+            for (Version version : Versions.all(snapshot, model)) {
+                Optional<Version> parent = version.origin()
+                        .filter(origin -> origin.kind() != Version.Origin.Kind.TRIAL
+                                && origin.model().equals(model.name()))
+                        .flatMap(origin -> Versions.find(snapshot, model, origin.version()));
+                boolean refitted = version.madeFrom(model.name(), Version.Origin.Kind.REFITTED)
+                                .isPresent()
+                        || parent.filter(known -> known.standing().refitted()).isPresent();
+                if (refitted && !version.standing().refitted()) {
+                    Optional<Version.HeldOut> rows = parent.flatMap(Version::heldOut)
+                            .map(kept -> new Version.HeldOut(kept.rows(), Optional.empty()));
+                    Versions.put(
+                            change,
+                            model,
+                            version.measured(version.smoothedLoss(), version.trend(), rows)
+                                    .judged(Standing::afterRefit));
+                    return;
+                }
+            }
+        }
     }
 
     /**

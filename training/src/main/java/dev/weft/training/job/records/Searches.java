@@ -244,10 +244,8 @@ public final class Searches {
 
     /** Whether anything speaks against the best trial, other than a wish not to publish. */
     public static boolean isObjectedTo(Snapshot snapshot, Job decided, HoldoutVerdict verdict) {
-        Optional<Version> published =
-                Versions.published(snapshot, decided.recipe().orElseThrow().model());
-        return verdict.objection()
-                .or(() -> Objections.toSourceOf(decided, published))
+        return Judgement.of(snapshot, decided, Optional.empty(), verdict)
+                .objection()
                 .isPresent();
     }
 

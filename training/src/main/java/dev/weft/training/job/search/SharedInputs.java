@@ -121,6 +121,16 @@ final class SharedInputs implements AutoCloseable {
         }
 
         @Override
+        public boolean areLost(FileRef drawn) {
+            return validator.areLost(drawn);
+        }
+
+        @Override
+        public boolean lackFeaturesOf(Model model, FileRef drawn) {
+            return validator.lackFeaturesOf(model, drawn);
+        }
+
+        @Override
         public float loss(Model model, Version version, FileRef drawn) {
             return validator.loss(model, version, drawn);
         }
@@ -145,7 +155,8 @@ final class SharedInputs implements AutoCloseable {
         if (closed) {
             throw new CancellationException("The search is over");
         }
-        byRow = byRow.or(() -> Optional.of(feeds.open(new FeedSpec(spec.source(), spec.encoding(), spec.seed(), 1))));
+        byRow = byRow.or(() ->
+                Optional.of(feeds.open(new FeedSpec(spec.source(), spec.encoding(), spec.seed(), 1, spec.leftOut()))));
         return byRow.orElseThrow();
     }
 

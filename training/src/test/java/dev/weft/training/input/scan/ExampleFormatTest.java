@@ -62,7 +62,8 @@ final class ExampleFormatTest {
             List.of(),
             Optional.empty(),
             false,
-            List.of(new Cross(List.of("city", "pieces"), 4, MASK_RATE, 0)));
+            List.of(new Cross(List.of("city", "pieces"), 4, MASK_RATE, 0)),
+            0);
     private static final List<SourceColumn> COLUMNS = List.of(
             new SourceColumn("weight", "double", Kind.NUMBER),
             new SourceColumn("city", "varchar", Kind.CATEGORY),

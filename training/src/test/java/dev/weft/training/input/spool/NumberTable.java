@@ -65,7 +65,8 @@ final class NumberTable implements SourceEngine {
             lane.add(new RowPage(
                     size,
                     Collections.nCopies(width, new Numbers(start, values, hashOfValue)),
-                    copyNumbers.map(numbers -> new Numbers(start, row -> numbers[row], hashOfValue))));
+                    copyNumbers.map(numbers -> new Numbers(start, row -> numbers[row], hashOfValue)),
+                    Map.of()));
             lane.finish();
             counts.merge(node, (long) size, Long::sum);
         }

@@ -10,6 +10,7 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
@@ -71,7 +72,9 @@ final class JobFinisherTest {
             node.catalog().update(snapshot -> Jobs.openNextAttempt(snapshot, job()));
             run = new RunId(job().id(), job().attempt());
             var version = new Version(1, Instant.EPOCH, "bits", 2, 0, Optional.empty(), run.job(), manifest);
-            node.catalog().update(snapshot -> Jobs.commit(snapshot, run, -1, version, open.lease(), Optional.empty()));
+            node.catalog()
+                    .update(snapshot ->
+                            Jobs.commit(snapshot, run, -1, version, open.lease(), Optional.of(RowCounts.NONE)));
         }
     }
 

@@ -20,10 +20,12 @@ import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.HoldoutTrend;
+import dev.weft.training.version.Standing;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
+import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import java.time.Instant;
 import java.util.List;
@@ -332,7 +334,7 @@ final class JobsTest {
         var result = new Version(20, Instant.EPOCH, "bits", 2, 4, Optional.empty(), bad.job(), file(120));
         apply(Jobs.commit(now(), bad, 10, result, LEASE, Optional.empty()));
         apply(Jobs.end(now(), bad, Optional.of("It failed"), Instant.EPOCH));
-        var ofFormat1 = new Tags(Tags.of(now(), MODEL).versions(), Optional.empty(), Set.of());
+        var ofFormat1 = new Tags(Tags.of(now(), MODEL).versions(), Optional.empty(), Set.of(), Set.of());
         apply(Transaction.on(now())
                 .put(now().scan("tags/").getFirst().key(), ofFormat1)
                 .build());
@@ -340,6 +342,51 @@ final class JobsTest {
         new Migration(List.of(PublishingMigration::noteNextWithheld)).bringUpToDate(catalog);
 
         assertThat(Tags.of(now(), MODEL).withheld()).contains(20L);
+    }
+
+    @Test
+    void aResultWhoseRowsWereNotCountedIsWithheld() {
+        RunId run = startJobToPublish();
+        apply(Jobs.commit(now(), run, -1, version(10), LEASE, Optional.empty()));
+        apply(Jobs.end(now(), run, Optional.empty(), Instant.EPOCH));
+        assertThat(reasonOf(run)).contains("not known how many rows were skipped");
+        assertThat(Tags.of(now(), MODEL).published()).isEmpty();
+    }
+
+    @Test
+    void theMigrationRecallsLapsedVerdictsAndTheRowsFromBeforeARefit() {
+        RunId bad = startJobToPublish();
+        var worse = new Version(10, Instant.EPOCH, "bits", 2, 4, Optional.empty(), bad.job(), file(110)).endingJob();
+        apply(Jobs.commit(now(), bad, -1, worse, LEASE, Optional.empty()));
+        apply(Jobs.end(now(), bad, Optional.of("It failed"), Instant.EPOCH));
+        var rows = new Version.HeldOut(file(7), Optional.empty());
+        Version refitted = version(20).copiedAs(21, Version.NO_JOB, "m", Version.Origin.Kind.REFITTED);
+        Transaction.Builder ofFormat3 = Transaction.on(now())
+                .put(
+                        now().scan("tags/").getFirst().key(),
+                        Map.of("versions", Map.of("published", 22), "withheld", 10, "accepted", List.of()));
+        List.of(
+                        worse,
+                        version(20).measured(Optional.empty(), Optional.empty(), Optional.of(rows)),
+                        refitted,
+                        refitted.copiedAs(22, Version.NO_JOB, "m", Version.Origin.Kind.WIDENED))
+                .forEach(version -> Versions.put(ofFormat3, MODEL, version));
+        apply(ofFormat3.build());
+
+        for (int round = 0; round < 3; round++) {
+            Transaction.Builder change = Transaction.on(now());
+            PublishingMigration.noteNextPassedOver(change);
+            PublishingMigration.handOnNextHeldOutRows(change);
+            apply(change.build());
+        }
+
+        assertThat(Versions.get(now(), MODEL, new VersionSelector.Numbered(10))
+                        .standing()
+                        .flaw())
+                .contains(Standing.Flaw.WITHHELD);
+        assertThat(Tags.of(now(), MODEL).published()).contains(22L);
+        assertThat(Versions.all(now(), MODEL)).hasSize(4);
+        assertThat(Versions.published(now(), MODEL).flatMap(Version::heldOut)).contains(rows);
     }
 
     @Test
@@ -438,7 +485,7 @@ final class JobsTest {
     }
 
     private void commit(RunId run, long parent, long number) {
-        apply(Jobs.commit(now(), run, parent, version(number), LEASE, Optional.empty()));
+        apply(Jobs.commit(now(), run, parent, version(number), LEASE, Optional.of(RowCounts.NONE)));
     }
 
     private void apply(Transaction transaction) {
@@ -454,7 +501,7 @@ final class JobsTest {
     }
 
     private static Version version(long number) {
-        return new Version(number, Instant.EPOCH, "bits", 2, 4, Optional.empty(), 1, file(100 + number));
+        return new Version(number, Instant.EPOCH, "bits " + number, 2, 4, Optional.empty(), 1, file(100 + number));
     }
 
     private static FileRef file(long serial) {

@@ -32,7 +32,7 @@ final class ModelFootprintTest {
                 Optional.of(new Version.HeldOut(file, Optional.of(1 / 3f))),
                 Optional.empty(),
                 false,
-                Standing.NONE);
+                new Standing(Optional.empty(), 0.12345678f, 0, Optional.of(0.12345678f), false));
         String json = Json.write(checkpoint);
 
         assertThat(Json.read(json, Version.class)).isEqualTo(checkpoint);

@@ -8,6 +8,7 @@ import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.testkit.MemoryCatalog;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.Trial.State;
 import dev.weft.training.model.Model;
@@ -161,9 +162,9 @@ final class SearchesTest {
     }
 
     private static Version version(long number, float loss) {
-        return new Version(number, Instant.EPOCH, "bits", 2, 4, Optional.empty(), 1, FILE)
-                .measured(
-                        Optional.empty(), Optional.empty(), Optional.of(new Version.HeldOut(FILE, Optional.of(loss))));
+        return new Version(number, Instant.EPOCH, "bits " + number, 2, 4, Optional.empty(), 1, FILE)
+                .measured(Optional.empty(), Optional.empty(), Optional.of(new Version.HeldOut(FILE, Optional.of(loss))))
+                .judged(standing -> standing.counted(RowCounts.NONE));
     }
 
     private void assertNoTrialIsLeft() {

@@ -13,6 +13,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.holdout.ClusterValidator;
+import dev.weft.training.input.holdout.PredictionCheck;
 import dev.weft.training.input.spool.ClusterFeeds;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
@@ -24,6 +25,7 @@ import java.util.Set;
 /** Makes a node's {@link Feeds}, and joins it to the SQL engine. */
 public final class FeedExtension implements Extension {
     private final SourceDatabase database;
+    private final PredictionCheck predictionCheck;
     private final ClusterFeeds feeds;
     private final Validator validator;
     private final List<TableFunction<?>> functions;
@@ -32,6 +34,7 @@ public final class FeedExtension implements Extension {
         database = new SourceDatabase(store);
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
         validator = new ClusterValidator(node, store, scorers, database);
+        predictionCheck = new PredictionCheck(node, store, scorers, database);
         functions = List.of(
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningStep),
                 new HashesFunction(store, database::runningStep),
@@ -43,6 +46,10 @@ public final class FeedExtension implements Extension {
 
     public Feeds feeds() {
         return feeds;
+    }
+
+    public PredictionCheck predictionCheck() {
+        return predictionCheck;
     }
 
     public Validator validator() {

@@ -5,6 +5,7 @@ import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.
 import static io.trino.spi.type.BigintType.BIGINT;
 
 import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.models.input.cells.Retyping;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.SelectiveHandle;
 import dev.weft.sql.spi.function.TableFunction;
@@ -77,11 +78,12 @@ public final class HashesFunction extends TableFunction<HashesFunction.Handle> {
     protected TableFunctionProcessorProvider processors(Handle handle) {
         return Processors.streaming(() -> {
             var fetchers = InputColumns.fetchers(handle.stubs(), store);
+            var retyping = new Retyping(handle.numbering().holdout(), handle.input());
             return input -> input == null
                     ? FINISHED
                     : usedInputAndProduced(hashes(
                             handle.numbering(),
-                            handle.input().rows(input.getFirst().orElseThrow(), fetchers)));
+                            retyping.of(handle.input().rows(input.getFirst().orElseThrow(), fetchers))));
         });
     }
 

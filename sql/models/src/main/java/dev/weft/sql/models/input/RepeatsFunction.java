@@ -8,6 +8,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 
 import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.models.input.cells.Retyping;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.SelectiveHandle;
 import dev.weft.sql.spi.function.TableFunction;
@@ -118,6 +119,7 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
     /** A page of stubs can stand for gigabytes, so it may give many pages. */
     private final class Processor implements TableFunctionDataProcessor {
         private final Handle handle;
+        private final Retyping retyping;
         private final List<SourceColumn> columns;
         private final Map<Integer, VectorStubs.Fetcher> fetchers;
         private final Map<Integer, VectorStubs> stubs = new HashMap<>();
@@ -128,6 +130,7 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
 
         Processor(Handle handle) {
             this.handle = handle;
+            retyping = new Retyping(handle.numbering().holdout(), handle.input());
             columns = handle.input().columns();
             fetchers = InputColumns.fetchers(handle.stubs(), store);
             picked = new PageBuilder(resultTypes(handle.input()));
@@ -140,7 +143,7 @@ public final class RepeatsFunction extends TableFunction<RepeatsFunction.Handle>
             }
             Page page = input.getFirst().orElseThrow();
             if (next == 0) {
-                rows = handle.input().rows(page, fetchers);
+                rows = retyping.of(handle.input().rows(page, fetchers));
                 hashes = RowHashes.ofEach(rows);
                 handle.stubs().forEach(column -> stubs.put(column, new VectorStubs(page.getBlock(column))));
             }

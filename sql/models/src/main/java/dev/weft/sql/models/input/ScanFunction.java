@@ -9,6 +9,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.models.input.cells.Retyping;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.SelectiveHandle;
 import dev.weft.sql.spi.function.TableFunction;
@@ -124,6 +125,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         private final Handle handle;
         private final Optional<CopyNumbering> numbering;
         private final Map<Integer, VectorStubs.Fetcher> fetchers;
+        private final Retyping retyping;
         private final ScanLane lane;
         private long rows;
         private boolean reported;
@@ -132,6 +134,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
             this.numbering = numbering;
             this.handle = handle;
             fetchers = InputColumns.fetchers(handle.stubs(), store);
+            retyping = new Retyping(numbering.flatMap(CopyNumbering::holdout), handle.input());
             this.lane = lane;
         }
 
@@ -142,7 +145,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         }
 
         private TableFunctionProcessorState add(Page page) {
-            RowPage taken = handle.input().rows(withoutPassedOver(page), fetchers);
+            RowPage taken = retyping.of(handle.input().rows(withoutPassedOver(page), fetchers));
             lane.add(handle.numbered() ? taken.numberedByLastColumn() : taken);
             rows += taken.size();
             return usedInput();
@@ -152,7 +155,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
             if (handle.passedOver().isEmpty()) {
                 return page;
             }
-            RowPage all = handle.input().rows(page, fetchers);
+            RowPage all = retyping.of(handle.input().rows(page, fetchers));
             long[] hashes = RowHashes.ofEach(all);
             int[] kept = IntStream.range(0, hashes.length)
                     .filter(row -> !handle.passedOver().contains(hashes[row])

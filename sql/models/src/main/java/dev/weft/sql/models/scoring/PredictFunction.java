@@ -24,6 +24,7 @@ import io.trino.spi.function.table.TableFunctionAnalysis;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.VarcharType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -88,7 +89,13 @@ public final class PredictFunction extends ScoringFunction<PredictFunction.Handl
             scorer.score(scorer.encoderOf(columns), input.rows(page), (row, values) -> {
                 if (target instanceof PredictionTarget.Classes classes) {
                     writeLikeliest(classes, predictionType, values, predictions);
-                    writeNumbers(values, probabilities);
+                    writeNumbers(
+                            classes.reserved().isEmpty()
+                                    ? values
+                                    : Arrays.copyOf(
+                                            values,
+                                            values.length + classes.reserved().size()),
+                            probabilities);
                 } else {
                     writeQuantities(values, predictions);
                     probabilities.appendNull();

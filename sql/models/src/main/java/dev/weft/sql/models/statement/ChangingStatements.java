@@ -7,14 +7,15 @@ import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.catalog.CatalogQuota;
-import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.InputOptions;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.holdout.PredictionCheck;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.ModelChanges;
@@ -55,6 +56,7 @@ record ChangingStatements(
         Store store,
         Sources sources,
         Validator validator,
+        PredictionCheck predictions,
         ClusterPlanner planner,
         PlanningLimits limits) {
     static final List<ColumnMetadata> RESULT = List.of(
@@ -83,7 +85,7 @@ record ChangingStatements(
                 .map(Excerpt::text)
                 .or(seen.definition()::transform)
                 .filter(list -> !list.strip().equals("*"));
-        try (var change = new Redefinition(cluster, store, seen)) {
+        try (var change = new Redefinition(cluster, store, predictions, seen)) {
             Map<String, Object> options = new HashMap<>(refit.options());
             UnaryOperator<Model> redefined =
                     model -> model.withDefinition(model.definition().refitted(query, transform, options));
@@ -93,12 +95,20 @@ record ChangingStatements(
             Encoding old = seen.encoding(store);
             EncodingOptions encodingOptions = redefined.apply(seen).options().encoding();
             Feeds.Fitted fitted = fit(frozen, encodingOptions, old);
-            var merged = new Refit(old, fitted.encoding(), encodingOptions.maskRate());
+            Optional<Set<String>> rederived = new Derivations(sources.engine().queries(), frozen)
+                    .changedBetween(seen.definition(), redefined.apply(seen).definition());
+            var merged = new Refit(
+                    old,
+                    fitted.encoding(),
+                    encodingOptions.maskRate(),
+                    rederived,
+                    seen.options().network().isPresent());
             boolean trained = Versions.latest(change.snapshot(), seen).isPresent();
             List<String> changes = new ArrayList<>(inWords(merged.changes()));
             Encoding encoding = trained
-                    ? keepingSides(old, merged.encoding(), frozen, changes::add)
-                    : fitted.encoding().holdingOut(seen.options().holdout());
+                    ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), frozen, changes::add)
+                    : fitted.encoding()
+                            .holdingOut(seen.options().holdout().map(split -> split.firstOf(fitted.encoding())));
             if (!encoding.embedded().isEmpty()) {
                 options.put(
                         "embed",
@@ -120,34 +130,43 @@ record ChangingStatements(
             planner.checkTrainable(next, 0);
             FrozenQuery source = sources.feeds().lasting(frozen, query, change.lease());
             var recipe = new TrainingRecipe(0, next, source);
-            Model.Inputs inputs = sources.inputsAfter(change.snapshot(), seen, recipe);
-            // An attached table may be gone by the time that a job needs these rows.
-            Optional<FileRef> heldOut = source.attached()
-                    .flatMap(_ -> next.options().validation())
-                    .map(_ -> validator.heldOutRows(recipe, Optional.empty(), change.lease()));
+            Model.Inputs inputs =
+                    sources.inputsAfter(change.snapshot(), seen, recipe).refittedFrom(seen.inputs());
             return result(
                     seen,
-                    change.refit(merged, model -> redefined.apply(model).withInputs(inputs), source, heldOut, rider),
+                    change.refit(merged, model -> redefined.apply(model).withInputs(inputs), source, validator, rider),
                     inputs,
                     changes);
         }
     }
 
-    /** Goes on splitting rows without an id by the columns that have done so, if it can. */
-    private Encoding keepingSides(Encoding old, Encoding next, FrozenQuery source, Consumer<String> notes) {
-        if (old.holdout().isEmpty() || old.columns().equals(next.columns())) {
+    /** Goes on splitting the rows by the columns that have done so, and in the types that those had, if it can. */
+    private Encoding keepingSides(
+            Encoding old, Encoding next, Set<String> rederived, FrozenQuery source, Consumer<String> notes) {
+        if (old.holdout().isEmpty()) {
             return next;
         }
-        Holdout split = old.holdout().get();
+        Holdout split = Holdout.of(old).orElseThrow();
         List<String> deciding = split.columns().isEmpty() ? old.columns() : split.columns();
-        boolean hasId = next.id().isPresent();
+        Optional<String> id = next.id().map(Encoding.Id::column);
+        Map<String, String> oldTypes = FittedTypes.of(old);
+        boolean alike = FittedTypes.of(next).entrySet().stream()
+                        .filter(now -> deciding.contains(now.getKey()))
+                        .allMatch(now -> FittedTypes.readsAs(
+                                now.getValue(), oldTypes.getOrDefault(now.getKey(), now.getValue())))
+                && deciding.stream().noneMatch(rederived::contains);
         boolean stays = next.columns().containsAll(deciding)
-                && (hasId || sources.distinctShare(source, deciding) >= DISTINCT_SHARE_MIN);
-        if (!stays && !hasId) {
-            notes.accept(
-                    "holdout: split anew for want of an id, so it has rows that were trained on, and its loss may look too good");
+                && (id.isPresent()
+                        || (alike
+                                && (old.columns().equals(next.columns())
+                                        || sources.distinctShare(source, deciding) >= DISTINCT_SHARE_MIN)));
+        if (id.map(rederived::contains).orElse(!stays)) {
+            notes.accept("holdout: split anew %s, so it has rows that were trained on, and its loss may look too good"
+                    .formatted(id.isPresent() ? "by other ids" : "for want of an id"));
+            return next.holdingOut(Optional.of(split.firstOf(next)));
         }
-        return next.holdingOut(Optional.of(new Holdout(split.share(), split.seed(), stays ? deciding : List.of())));
+        return next.holdingOut(
+                Optional.of(new Holdout(split.share(), split.seed(), stays ? deciding : List.of(), split.types())));
     }
 
     /** The options that name keys, without the columns that the query no longer has. */
@@ -185,7 +204,7 @@ record ChangingStatements(
             throw ModelException.invalid(
                     "A model cannot be promoted to itself; RESTORE VERSION goes back to an older version");
         }
-        try (var change = new Redefinition(cluster, store, seen)) {
+        try (var change = new Redefinition(cluster, store, predictions, seen)) {
             Snapshot snapshot = change.snapshot();
             Model candidate = Models.get(context.scope().snapshot(), promote.candidate());
             ModelChanges.requireAsSeen(snapshot, candidate);

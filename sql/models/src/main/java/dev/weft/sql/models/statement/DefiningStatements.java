@@ -22,12 +22,15 @@ import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.store.Lease;
+import dev.weft.store.LostFileException;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.fit.NumericLabels;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.holdout.PredictionCheck;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.Jobs;
@@ -40,9 +43,11 @@ import dev.weft.training.model.ModelOptions;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
+import dev.weft.training.reshaping.KeptLabel;
 import dev.weft.training.reshaping.Redefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.trino.spi.Location;
@@ -70,6 +75,7 @@ final class DefiningStatements {
     private final ClusterNode cluster;
     private final ClusterPlanner planner;
     private final Sources sources;
+    private final PredictionCheck predictions;
     private final Access access;
     private final PlanningLimits limits;
 
@@ -77,6 +83,7 @@ final class DefiningStatements {
             ClusterNode cluster,
             Store store,
             Sources sources,
+            PredictionCheck predictions,
             ClusterPlanner planner,
             Access access,
             PlanningLimits limits) {
@@ -88,6 +95,7 @@ final class DefiningStatements {
         this.versions = new VersionCommands(cluster, store);
         this.store = store;
         this.sources = sources;
+        this.predictions = predictions;
     }
 
     List<List<Object>> create(ModelStatement.CreateModel create, Context context) {
@@ -108,10 +116,9 @@ final class DefiningStatements {
         }
         FrozenQuery frozen = sources.freeze(definition, before, Optional.of(create.query()));
         Feeds.Fitted fitted = sources.feeds().fit(frozen, definition.options().encoding());
-        Encoding encoding = (create.options().containsKey("task")
-                        ? fitted.encoding()
-                        : NumericLabels.checked(fitted.encoding()))
-                .holdingOut(definition.options().holdout());
+        Encoding found =
+                create.options().containsKey("task") ? fitted.encoding() : NumericLabels.checked(fitted.encoding());
+        Encoding encoding = found.holdingOut(definition.options().holdout().map(split -> split.firstOf(found)));
         requireHeldOutLossToFit(encoding, definition);
         try (OpenLease open = store.openLease("CREATE MODEL " + create.model())) {
             Model.Inputs inputs =
@@ -214,11 +221,37 @@ final class DefiningStatements {
                 versions.restore(
                         model,
                         restore.version(),
-                        recipe -> recipe.withModel(
-                                recipe.model().withInputs(sources.inputsAfter(seen, model.get(seen), recipe))));
+                        (recipe, lease) -> suitedToClients(recipe, model.get(seen), seen, lease));
             }
         }
         return List.of();
+    }
+
+    /** The recipe of a version to restore, which keeps the places of all classes, and needs no column that clients have ceased to pass. */
+    private TrainingRecipe suitedToClients(TrainingRecipe recipe, Model current, Snapshot seen, Lease lease) {
+        Model.Inputs inputs = sources.inputsAfter(seen, current, recipe);
+        if (!inputs.encoding().equals(current.inputs().encoding())) {
+            Encoding own = recipe.model().encoding(store);
+            Encoding latest = readableEncodingOf(current).orElse(own);
+            Encoding suited = KeptLabel.keepingPlacesOf(latest, own);
+            if (!suited.equals(own)) {
+                inputs = inputs.encodedIn(
+                        suited.equals(latest)
+                                ? current.inputs().encoding()
+                                : Model.Inputs.write(suited, 0, recipe.model().options(), store, lease)
+                                        .encoding());
+            }
+        }
+        return recipe.withModel(recipe.model().withInputs(inputs));
+    }
+
+    /** A restore is also the way out from a latest version whose files are lost. */
+    private Optional<Encoding> readableEncodingOf(Model model) {
+        try {
+            return Optional.of(model.encoding(store));
+        } catch (LostFileException _) {
+            return Optional.empty();
+        }
     }
 
     private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
@@ -294,7 +327,7 @@ final class DefiningStatements {
         if (!hiddenOf(wanted).equals(hiddenOf(seen))
                 && Versions.latest(context.scope().snapshot(), seen).isPresent()) {
             planner.checkTrainable(wanted, 0);
-            try (var change = new Redefinition(cluster, store, seen)) {
+            try (var change = new Redefinition(cluster, store, predictions, seen)) {
                 change.widen(wanted);
             }
             return List.of();

@@ -19,6 +19,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
+import dev.weft.training.input.holdout.PredictionCheck;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Validator;
@@ -68,13 +69,16 @@ public final class ModelExtension implements Extension {
             Store store,
             Feeds feeds,
             Validator validator,
+            PredictionCheck predictions,
             TrainingService trainingService,
             Access access) {
         this.guard = new ModelGuard(access);
         PlanningLimits limits = new PlanningLimits();
         this.sources = new Sources(store, feeds);
-        this.defining = new DefiningStatements(cluster, store, sources, trainingService.layouts(), access, limits);
-        this.changing = new ChangingStatements(cluster, store, sources, validator, trainingService.layouts(), limits);
+        this.defining =
+                new DefiningStatements(cluster, store, sources, predictions, trainingService.layouts(), access, limits);
+        this.changing = new ChangingStatements(
+                cluster, store, sources, validator, predictions, trainingService.layouts(), limits);
         this.trainingStatements = new TrainingStatements(trainingService, limits, guard);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(trainingService, this.trainingStatements, limits, guard);

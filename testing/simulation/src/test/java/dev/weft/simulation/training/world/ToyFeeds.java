@@ -74,7 +74,7 @@ public final class ToyFeeds implements Feeds {
         return new Feed() {
             @Override
             public Optional<RowCounts> counts() {
-                return Optional.empty();
+                return Optional.of(RowCounts.NONE);
             }
 
             private final Map<Spool, OpenLease> leases = new HashMap<>();

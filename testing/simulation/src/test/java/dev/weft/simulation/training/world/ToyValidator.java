@@ -34,6 +34,16 @@ public record ToyValidator(Store store) implements Validator {
     }
 
     @Override
+    public boolean areLost(FileRef rows) {
+        return !isReadable(rows);
+    }
+
+    @Override
+    public boolean lackFeaturesOf(Model model, FileRef rows) {
+        return false;
+    }
+
+    @Override
     public float loss(Model model, Version version, FileRef rows) {
         VersionManifest.read(store, version.manifest()).tileFiles().forEach(store::readAll);
         return loss(version, read(rows));

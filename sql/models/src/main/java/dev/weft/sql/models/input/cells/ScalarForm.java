@@ -223,7 +223,7 @@ public enum ScalarForm {
         }
     }
 
-    private static String plain(String number) {
+    static String plain(String number) {
         boolean finite = Character.isDigit(number.charAt(number.length() - 1));
         return finite ? new BigDecimal(number).stripTrailingZeros().toPlainString() : number;
     }

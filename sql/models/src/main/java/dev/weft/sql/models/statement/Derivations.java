@@ -1,0 +1,88 @@
+package dev.weft.sql.models.statement;
+
+import dev.weft.sql.models.input.SourceStatements;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.training.encoding.FittedTypes;
+import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.source.FrozenQuery;
+import io.trino.spi.ErrorType;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnMetadata;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Compares what two TRANSFORMs make of the same rows. */
+record Derivations(InternalQueries queries, FrozenQuery tables) {
+    /**
+     * The columns of both that differ in some row of the new query, by their names in any case. That takes a scan. It is not known if the
+     * old TRANSFORM fails on those rows.
+     */
+    Optional<Set<String>> changedBetween(ModelDefinition old, ModelDefinition next) {
+        Set<String> changed = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        try {
+            if (!old.transform().equals(next.transform())) {
+                changed.addAll(differing(
+                        old.transform().orElse("*"),
+                        next.transform().orElse("*"),
+                        next.source().sql()));
+            }
+            return Optional.of(changed);
+        } catch (TrinoException e) {
+            if (e.getErrorCode().getType() != ErrorType.USER_ERROR
+                    || e.getErrorCode().equals(StandardErrorCode.USER_CANCELED.toErrorCode())) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private List<String> differing(String oldList, String newList, String query) {
+        List<ColumnMetadata> before = columnsOf(select(oldList, query));
+        String both = select(oldList + "\n, " + newList, query);
+        List<ColumnMetadata> all = columnsOf(both);
+        Map<String, Integer> earlier = new HashMap<>();
+        IntStream.range(0, before.size())
+                .forEach(position -> earlier.put(before.get(position).getName(), position));
+        List<String> names = new ArrayList<>();
+        List<String> tests = new ArrayList<>();
+        for (int now = before.size(); now < all.size(); now++) {
+            Integer was = earlier.get(all.get(now).getName());
+            if (was != null
+                    && FittedTypes.readsAs(
+                            all.get(now).getType().getDisplayName(),
+                            all.get(was).getType().getDisplayName())) {
+                names.add(all.get(now).getName());
+                tests.add("count_if(c%d IS DISTINCT FROM c%d) > 0".formatted(was, now));
+            }
+        }
+        if (tests.isEmpty()) {
+            return List.of();
+        }
+        String positions = IntStream.range(0, all.size())
+                .mapToObj(position -> "c" + position)
+                .collect(Collectors.joining(", "));
+        List<Object> differs = queries.rows(SourceStatements.of(
+                        tables, "%s AS derived(%s)".formatted(select(String.join(", ", tests), both), positions)))
+                .getFirst();
+        return IntStream.range(0, names.size())
+                .filter(test -> (Boolean) differs.get(test))
+                .mapToObj(names::get)
+                .toList();
+    }
+
+    private static String select(String list, String query) {
+        return "SELECT %s\nFROM (\n%s\n)".formatted(list, query);
+    }
+
+    private List<ColumnMetadata> columnsOf(String query) {
+        return queries.describe(SourceStatements.of(tables, query)).columns();
+    }
+}

@@ -1,0 +1,247 @@
+package dev.weft.acceptance.models;
+
+import static dev.weft.acceptance.models.Models.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.nio.file.Path;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A version hands on its verdict, its counts, its held-out rows and its classes, so that no statement switches off a guard. */
+final class VerdictsTest {
+    private static final String QUICK =
+            "label = 'y', id = 'id', hidden = ARRAY[], learning_rate = 0.05, batch_size = 100";
+    private static Sql sql;
+
+    @BeforeAll
+    static void makeRows() {
+        sql = LocalCluster.shared().connectToNewSchema("verdicts");
+        sql.execute(
+                "CREATE TABLE clean AS SELECT id, sin(id) AS x, sin(7919e0 * id) AS z, sin(id) + sin(7919e0 * id) > 0 AS y FROM UNNEST(sequence(1, 2000)) t(id)");
+    }
+
+    @AfterAll
+    static void dropAll() {
+        List.of("judged", "judged_copy").forEach(model -> sql.execute("DROP MODEL IF EXISTS " + model));
+        sql.execute("DROP SCHEMA verdicts CASCADE");
+        sql.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        holdout = 0.3                   | IF(y = 'a', 'b', 'a')     | kept with the published version
+        holdout = 0.3, holdout_rows = 0 | IF(y = 'a', 'b', 'a')     | kept with the published version
+        holdout = 0.3                   | IF(id % 2 = 0, 'junk', y) | kept with the published version
+        seed = 1                        | IF(id % 2 = 0, y)         | for a NULL label""")
+    void refitsDoNotMakeABadNightUsual(String options, String damaged, String reason) {
+        train(options, "id, x, CAST(IF(y, 'a', 'b') AS varchar) AS y");
+        sql.execute("UPDATE nights SET y = " + damaged);
+        assertPublished("ALTER MODEL judged REFIT", true);
+        assertPublished("ALTER MODEL judged REFIT", true);
+        assertThat(nextObjection()).contains(reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNightWithANewColumnIsPublishedOnlyIfItsRowsAreSound(boolean sound) {
+        train("holdout = 0.3", "id, x, y");
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT id, x, z, y = %s AS y FROM clean".formatted(sound));
+        assertPublished("ALTER MODEL judged REFIT", true);
+        assertPublished("TRAIN MODEL judged FOR 300 ITERATIONS", sound);
+    }
+
+    @Test
+    void aFeatureThatIsDerivedOtherwiseStartsAfreshAndIsPublishedOnceItIsLearned() {
+        train("holdout = 0.3", "id, x, y");
+        assertPublished("ALTER MODEL judged REFIT TRANSFORM (id, x + 0 AS x, y)", true);
+        Map<String, Object> refit = row(sql, "ALTER MODEL judged REFIT TRANSFORM (id, 100 - x AS x, y)");
+        assertThat(refit).containsEntry("published", false);
+        assertThat(refit.toString()).contains("x: starts afresh, since it is derived in another way");
+        assertThat(publishedOfClone("")).isNull();
+        assertPublished("TRAIN MODEL judged FOR 2 ITERATIONS", false);
+        assertPublished("TRAIN MODEL judged FOR 300 ITERATIONS", true);
+    }
+
+    @Test
+    void theEmptyTextKeepsTheWeightsOfNull() {
+        train("seed = 1", "id, IF(y, 'depot ' || CAST(id % 3 AS varchar)) AS depot, y");
+        sql.execute("INSERT INTO nights SELECT id + 2000, '', false FROM clean");
+        String risk =
+                "SELECT probabilities[2] FROM TABLE(predict(model => 'judged', input => TABLE(SELECT '' AS depot), tag => 'published'))";
+        Object before = sql.value(risk);
+        assertPublished("ALTER MODEL judged REFIT", true);
+        assertThat(sql.value(risk)).isEqualTo(before);
+    }
+
+    @Test
+    void newTermsThatMovePredictionsAreNotPublished() {
+        train(
+                "seed = 1",
+                "id, MAP(ARRAY['x', 'probe ' || CAST(IF(id % 40 = 0, id, 0) AS varchar)], ARRAY[x, z]) AS readings, y");
+        sql.execute(
+                "INSERT INTO nights SELECT id + 2000, MAP(ARRAY['x', 'rpm', 'volts'], ARRAY[x, 3000, -230]), y FROM clean");
+        assertPublished("ALTER MODEL judged REFIT", false);
+    }
+
+    @Test
+    void aVersionStaysWithheldInEveryCopyUntilAPersonPublishesIt(@TempDir Path folder) {
+        train("holdout = 0.3, keep_versions = 20", "id, x, y");
+        sql.execute("UPDATE nights SET y = NOT y");
+        sql.run("TRAIN MODEL judged TO VERSION 200 WITH (publish = false)");
+        assertThat(publishedOfClone("")).isNull();
+        assertPublished("TRAIN MODEL judged TO VERSION 240 WITH (commit_every = 20)", false);
+        sql.execute("ALTER MODEL judged RESTORE VERSION 'published'");
+        assertThat(publishedOfClone("")).isEqualTo(241L);
+        assertThat(publishedOfClone("FOR VERSION AS OF 220")).isNull();
+        assertThat(publishedOfClone("FOR VERSION AS OF 240")).isNull();
+
+        String file = folder.resolve("withheld.safetensors").toString();
+        LocalCluster.shared()
+                .weft("export", "judged", file, "--model-version", "240")
+                .orThrow();
+        sql.run("CREATE OR REPLACE MODEL judged_copy WITH (%s) AS TABLE nights".formatted(QUICK));
+        LocalCluster.shared().weft("import", "judged_copy", file).orThrow();
+        assertThat(published("judged_copy")).isNull();
+
+        sql.execute("ALTER MODEL judged RESTORE VERSION 240");
+        assertThat(publishedOfClone("")).isEqualTo(242L);
+    }
+
+    @Test
+    void aJobThatOnlyRestoresItsBestVersionGoesByTheCountsOfThat() {
+        train("holdout = 0.3, validate_every = 20, min_delta = 9", "id, x, CAST(IF(y, 'a', 'b') AS varchar) AS y");
+        sql.execute("ALTER MODEL judged SET (patience = 1)");
+        sql.execute("UPDATE nights SET y = 'junk' WHERE id % 2 = 0");
+        assertThat(row(sql, "TRAIN MODEL judged TO VERSION 140")).containsEntry("stopped_early", true);
+        assertThat(nextObjection()).contains("skipped 50.0% of the labelled rows");
+        assertThat(sql.value("SELECT max(restored_from) FROM judged.versions")).isEqualTo(120L);
+    }
+
+    @Test
+    void rowsThatAConditionHoldsOutAreCounted() {
+        train("holdout = 'id > 1500'", "id, x, CAST(IF(y, 'a', 'b') AS varchar) AS y");
+        sql.execute("INSERT INTO nights SELECT id + 2000, x + 2, IF(y, 'a', 'new') FROM clean");
+        assertThat(row(sql, "TRAIN MODEL judged FOR 1 ITERATION"))
+                .containsEntry("source_rows", 4000L)
+                .containsEntry("unknown_labels", sql.value("SELECT count_if(NOT y) FROM clean"))
+                .containsEntry("drifted_columns", List.of("x"))
+                .containsEntry("published", false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"provisional_update = true", "learning_rate = 0"})
+    void anIterationThatMovesNoWeightPublishesNothing(String option) {
+        sql.run("CREATE OR REPLACE MODEL judged WITH (label = 'y', %s) AS SELECT x, y FROM clean".formatted(option));
+        assertThat(row(sql, "TRAIN MODEL judged FOR 1 ITERATION").get("not_published_because"))
+                .asString()
+                .contains("initial weights");
+        sql.execute("ALTER MODEL judged SET (learning_rate = 0.01)");
+        assertPublished("TRAIN MODEL judged FOR 1 ITERATION", true);
+    }
+
+    @Test
+    void aCommonFactorInTheWeightsChangesNothing() {
+        var risks = new DoubleSummaryStatistics();
+        for (int exponent : List.of(-160, 124, 900, 0)) {
+            train("sample_weight = 'w'", "id, x, y, (1 + id %% 5) * pow(2, %d) AS w".formatted(exponent));
+            risks.accept(
+                    sql.doubleValue("SELECT probabilities[2] FROM TABLE(predict('judged', TABLE(SELECT 0.9 AS x)))"));
+        }
+        assertThat(risks.getMax() - risks.getMin()).isLessThan(0.05);
+        Map.of("0", "weight of 0", "1e-60", "too small to count", "1e37", "far larger")
+                .forEach((weight, refusal) -> {
+                    sql.execute("UPDATE nights SET w = " + weight);
+                    assertThatThrownBy(VerdictsTest::nextObjection).hasMessageContaining(refusal);
+                });
+    }
+
+    @Test
+    void aClassKeepsItsPositionThroughARestore() {
+        train("seed = 1", "id, x, CAST(IF(y, 'late', 'on time') AS varchar) AS y");
+        sql.execute("INSERT INTO nights VALUES (0, 0, 'lost')");
+        sql.run("ALTER MODEL judged REFIT");
+        sql.execute("ALTER MODEL judged RESTORE VERSION 100");
+        assertThat(sql.value("SELECT max(probabilities[3]) FROM TABLE(predict('judged', TABLE(clean)))"))
+                .isEqualTo(0.0);
+        sql.execute("UPDATE nights SET y = 'damaged' WHERE id = 0");
+        sql.run("ALTER MODEL judged REFIT");
+        assertThat(sql.value("SELECT classes FROM TABLE(evaluate('judged', TABLE(nights)))"))
+                .isEqualTo(List.of("late", "on time", "lost", "damaged"));
+    }
+
+    @Test
+    void refitsDoNotAddUpToTooManyClasses() {
+        String source = " AS SELECT sin(i) AS x, CAST(i AS varchar) AS y FROM TABLE(sequence(%d, %d)) t(i)";
+        sql.run("CREATE OR REPLACE MODEL judged WITH (label = 'y', hidden = ARRAY[], batch_size = 2)"
+                + source.formatted(1, 33_000));
+        sql.run("TRAIN MODEL judged TO VERSION 0");
+        assertThatThrownBy(() -> sql.run("ALTER MODEL judged REFIT" + source.formatted(33_001, 66_000)))
+                .hasMessageContaining("would have 66000");
+    }
+
+    /** The weights hardly move, so the loss tells whether the held-out rows are the same. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        id = 'id' | CAST(id AS decimal(20, 0)) AS id, n, r, v, m
+        id = 'id' | CAST(id AS varchar) AS id, n, r, v, m
+        seed = 1  | CAST(id AS double) AS id, CAST(n AS real) AS n, CAST(r AS decimal(3, 1)) AS r, CAST(v AS array(double)) AS v, CAST(m AS map(varchar, decimal(3, 1))) AS m""")
+    void rowsKeepTheirSidesInOtherTypes(String option, String retyped) {
+        sql.execute("""
+        CREATE OR REPLACE TABLE nights AS SELECT id, id % 7 AS n, r, ARRAY[CAST(x AS real), r] AS v, MAP(ARRAY['r'], ARRAY[r]) AS m, y
+        FROM (SELECT *, CAST(id % 9 * 0.1 AS real) AS r FROM clean)""");
+        sql.run(
+                "CREATE OR REPLACE MODEL judged WITH (label = 'y', holdout = 0.3, learning_rate = 1e-20, %s) AS TABLE nights"
+                        .formatted(option));
+        double before = nextHeldOutLoss();
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT %s, y FROM nights".formatted(retyped));
+        assertThat(nextHeldOutLoss() - before).isBetween(-1e-6, 1e-6);
+        sql.run("ALTER MODEL judged REFIT");
+        assertThat(nextHeldOutLoss() - before).isBetween(-1e-6, 1e-6);
+    }
+
+    @Test
+    void aTypeThatHasLostDigitsOfTheIdIsRefused() {
+        train("holdout = 0.3", "id + 100000000 AS id, x, y");
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT CAST(id AS real) AS id, x, y FROM nights");
+        assertThatThrownBy(VerdictsTest::nextObjection)
+                .hasMessageContaining("'id' was bigint when the holdout was split");
+    }
+
+    private static void train(String options, String columns) {
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT %s FROM clean".formatted(columns));
+        sql.run("CREATE OR REPLACE MODEL judged WITH (%s, %s) AS TABLE nights".formatted(QUICK, options));
+        assertPublished("TRAIN MODEL judged TO VERSION 100", true);
+    }
+
+    private static void assertPublished(String statement, boolean published) {
+        assertThat(row(sql, statement)).as(statement).containsEntry("published", published);
+    }
+
+    private static String nextObjection() {
+        return String.valueOf(row(sql, "TRAIN MODEL judged FOR 300 ITERATIONS").get("not_published_because"));
+    }
+
+    private static double nextHeldOutLoss() {
+        return (Double) row(sql, "TRAIN MODEL judged FOR 1 ITERATION").get("holdout_loss");
+    }
+
+    private static Object publishedOfClone(String version) {
+        sql.run("CREATE OR REPLACE MODEL judged_copy CLONE judged " + version);
+        return published("judged_copy");
+    }
+
+    private static Object published(String model) {
+        return sql.value("SELECT published_version FROM system.models WHERE model = '%s'".formatted(model));
+    }
+}

@@ -1,0 +1,64 @@
+package dev.weft.training.job.records;
+
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.language.network.Optimization;
+import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelOptions;
+import dev.weft.training.version.Standing;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.Versions;
+import java.util.Optional;
+
+/**
+ * All that is known of a job's result, brought to one verdict.
+ *
+ * @param result has that verdict in its standing, so that it holds for every copy of the version too
+ * @param objection why the result is unfit, whether or not the job was meant to publish it
+ */
+record Judgement(Optional<Version> result, Optional<String> objection) {
+    static Judgement of(Snapshot snapshot, Job job, Optional<String> error, HoldoutVerdict verdict) {
+        Model model = job.recipe().orElseThrow().model();
+        Optional<Version> result = verdict.result()
+                .or(() -> Versions.latest(snapshot, model))
+                .filter(job::hasMade)
+                .map(version -> counted(version.endingJob(), job.counts()));
+        Optional<String> objection = error.map(_ -> "The job failed")
+                .or(() -> result.isEmpty()
+                        ? Optional.of("The job made no version")
+                        : Objections.to(result.get(), model, Versions.published(snapshot, model)))
+                .or(verdict::objection)
+                .or(() ->
+                        result.flatMap(version -> version.standing().ownFlaw().map(flaw -> flaw.of(version.number()))));
+        return new Judgement(
+                result.map(version -> version.judged(standing -> standing.withheldIf(objection.isPresent()))),
+                objection);
+    }
+
+    /** A version that iterations have made, with what is known of it as it is committed. */
+    static Version ofCheckpoint(Model model, Optional<Version> parent, Version version, Optional<RowCounts> counts) {
+        boolean untrained = parent.filter(before -> before.isUntrained() && hasSameWeights(model, before, version))
+                .isPresent();
+        return counted(
+                untrained
+                        ? version.judged(standing -> standing.withFlaw(Optional.of(Standing.Flaw.UNTRAINED)))
+                        : version,
+                counts);
+    }
+
+    /** A job that only restores its best version scans nothing, and that version has the counts of the same rows. */
+    private static Version counted(Version version, Optional<RowCounts> counts) {
+        return version.judged(standing -> counts.map(standing::counted).orElse(standing));
+    }
+
+    /** A program of the model's own may mean its state to stay, or may learn without the rate. */
+    private static boolean hasSameWeights(Model model, Version parent, Version version) {
+        ModelOptions options = model.options();
+        boolean halfAStep =
+                options.optimization().filter(Optimization::provisional).isPresent()
+                        && parent.number() / 2 == version.number() / 2;
+        return halfAStep
+                || (options.network().isPresent()
+                        && (options.learningRate() == 0 || version.fingerprint().equals(parent.fingerprint())));
+    }
+}
