@@ -119,6 +119,8 @@ final class ClientsTest {
             updating.setSchema(SCHEMA);
             assertThat(statement.executeUpdate(CREATE)).isZero();
             assertThat(statement.executeUpdate(TRAIN)).isZero();
+            assertThat(train.getParameterMetaData().getParameterCount()).isZero();
+            assertThat(train.getMetaData().getColumnName(2)).isEqualTo("version");
             assertThat(train.executeUpdate()).isZero();
             assertThat(values(statement.executeQuery("SELECT max(version) AS latest FROM sides.versions"), "latest"))
                     .containsExactly("80");

@@ -16,6 +16,7 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -503,6 +504,15 @@ final class GuardedClusterTest {
         assertThat(liam.column("SELECT DISTINCT \"user\" FROM system.runtime.queries"))
                 .containsExactly("liam");
         denied(liam, "CALL system.runtime.kill_query('" + id + "', 'no')");
+    }
+
+    @Test
+    @KnownBug(value = "npm-client-cannot-cancel-with-passwords", failsWith = "403")
+    void aClientMayCancelItsStatementByItsId() throws Exception {
+        Object id = user("nils", 0).value("SELECT max(query_id) FROM system.runtime.queries");
+        assertThat(cluster.http("https", cluster.port(0), "DELETE", "/v1/query/" + id, signedInAs("nils"))
+                        .statusCode())
+                .isEqualTo(204);
     }
 
     @Test

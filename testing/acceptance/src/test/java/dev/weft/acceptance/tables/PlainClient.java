@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -37,6 +38,14 @@ record PlainClient(URI gateway, Map<String, String> headers) {
 
     Exchange run(String sql) {
         return finish(post(sql));
+    }
+
+    JsonNode lastReplyTo(String sql) {
+        JsonNode reply = post(sql);
+        while (reply.has("nextUri")) {
+            reply = next(reply);
+        }
+        return reply;
     }
 
     JsonNode post(String sql) {
@@ -79,8 +88,11 @@ record PlainClient(URI gateway, Map<String, String> headers) {
     private JsonNode send(HttpRequest.Builder request) {
         headers.forEach(request::header);
         try {
-            return JSON.readTree(HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString())
-                    .body());
+            HttpResponse<String> reply = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+            if (reply.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+                throw new IllegalStateException(reply.body());
+            }
+            return JSON.readTree(reply.body());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {

@@ -1,11 +1,13 @@
 package dev.weft.acceptance.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +69,7 @@ final class ProtocolTest {
     void aSchemaWhoseNameNoHeaderCanHoldIsNotEntered() {
         for (String name : List.of("\"protocol副本\"", "\"protocolé\"", "\"protocol \"")) {
             sql.execute("CREATE SCHEMA " + name);
-            assertThatThrownBy(() -> sql.execute("USE " + name)).hasMessageContaining("only a name in ASCII");
+            assertThat(client.run("USE " + name).rows()).contains("only a name in ASCII");
             sql.execute("DROP SCHEMA " + name);
         }
     }
@@ -76,5 +78,38 @@ final class ProtocolTest {
     void parametersKeepTheirPlaces() {
         sql.execute("/* why */ PREPARE texts FROM SELECT trim(?, ?), position(? IN ?) -- the end");
         assertThat(sql.rows("EXECUTE texts USING '--AB12--', '-', 'c', 'abc'")).containsExactly(List.of("AB12", 3L));
+    }
+
+    @Test
+    @KnownBug(value = "busy-gateway-forgets-a-result-that-is-being-read", failsWith = "has forgotten the statement")
+    void theLastReplyWaitsForASlowReaderBesideManyOtherStatements() {
+        JsonNode unfinished = Await.value(
+                "a query has ended before its last reply",
+                Await.PATIENCE,
+                ProtocolTest::readOneRow,
+                ProtocolTest::isLastButOneOfAnEndedQuery);
+        Instant back = Instant.now().plusSeconds(20);
+        for (int others = 0; others < 300 || Instant.now().isBefore(back); others++) {
+            sql.run("SELECT count(*), random() FROM tpch.tiny.region");
+        }
+        assertThat(client.finish(unfinished).outcome().rows()).hasSize(1);
+    }
+
+    private static JsonNode readOneRow() {
+        JsonNode reply = client.post("SELECT count(*), random() FROM tpch.tiny.nation");
+        while (!reply.has("data")) {
+            reply = client.next(reply);
+        }
+        return reply;
+    }
+
+    private static boolean isLastButOneOfAnEndedQuery(JsonNode reply) {
+        String state = "SELECT state FROM system.runtime.queries WHERE query_id = '%s'"
+                .formatted(reply.get("id").asText());
+        if (reply.has("nextUri") && sql.column(state).contains("FINISHED")) {
+            return true;
+        }
+        client.finish(reply);
+        return false;
     }
 }

@@ -26,6 +26,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.procedure.Procedure;
+import io.trino.spi.resourcegroups.QueryType;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -136,7 +137,14 @@ public final class Commands {
 
     /** Notes, while it is being analysed, that a query returns a command's rows. */
     void announce(ConnectorSession session, Command command) {
-        queriesOfCommands.put(session.getQueryId(), command.isUpdate() && UpdatesProperty.isSetIn(session));
+        boolean isOnlyDescribed = dispatcher
+                .getQueryTracker()
+                .tryGetQuery(new QueryId(session.getQueryId()))
+                .flatMap(query -> query.getBasicQueryInfo().getQueryType())
+                .equals(Optional.of(QueryType.DESCRIBE));
+        if (!isOnlyDescribed) {
+            queriesOfCommands.put(session.getQueryId(), command.isUpdate() && UpdatesProperty.isSetIn(session));
+        }
     }
 
     boolean isCommand(String queryId) {

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.web;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.base.Clock;
@@ -11,9 +12,13 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.connector.scope.AttachedCommits;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.testkit.MemoryCluster;
+import io.trino.client.FailureInfo;
 import io.trino.client.QueryError;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.util.Failures;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +93,21 @@ final class RetryAdviceTest {
 
         assertThat(advised.getMessage()).isEqualTo("It failed; the statement can be retried");
         assertThat(advice.advised(QUERY, advised)).isSameAs(advised);
+    }
+
+    @Test
+    void soDoTheFailuresOfANodeThatIsStopping() {
+        ExecutorService ended = Executors.newScheduledThreadPool(1);
+        ended.close();
+        FailureInfo failure = Failures.toFailure(catchThrowable(() -> ended.execute(() -> {})))
+                .toFailureInfo();
+        var internal = new QueryError(
+                failure.getMessage(), null, 0, "GENERIC_INTERNAL_ERROR", "INTERNAL_ERROR", null, failure);
+
+        assertThat(advice.advised(QUERY, internal).getMessage())
+                .isEqualTo("A node is stopping; the statement can be retried");
+        assertThat(advice.advised(QUERY, error("SERVER_SHUTTING_DOWN")).getMessage())
+                .endsWith("can be retried");
     }
 
     private void write() {
