@@ -142,6 +142,23 @@ final class RightsTest {
     }
 
     @Test
+    void aNameInAnotherCatalogIsNotTakenForOneOfWefts() {
+        Sql reader = user("bystander");
+        admin.run("CREATE SCHEMA tiny");
+        admin.run("CREATE TABLE tiny.nation AS SELECT 1 x");
+        try (Sql away = cluster.admin(0)) {
+            away.run("USE tpch.tiny");
+            for (String object : List.of("nation", "tiny.nation", "SCHEMA tiny")) {
+                Stream.of("GRANT SELECT ON %s TO bystander", "REVOKE SELECT ON %s FROM bystander", "SHOW GRANTS ON %s")
+                        .forEach(statement -> fails(away, statement.formatted(object), "Outside the catalog weft"));
+            }
+            denied(reader, "TABLE tiny.nation");
+            away.run("GRANT SELECT ON weft.tiny.nation TO bystander");
+        }
+        assertThat(reader.column("TABLE tiny.nation")).containsExactly(1);
+    }
+
+    @Test
     void nobodyCreatesASchemaInAnothersName() {
         Sql forger = creator("forger");
         denied(forger, "CREATE SCHEMA forged AUTHORIZATION admin", "CREATE SCHEMA forged AUTHORIZATION nobody");

@@ -73,7 +73,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             public List<List<Object>> run(Context context) {
                 // The statement is parsed again, since only now is the client's schema known.
                 AccessStatement resolved =
-                        AccessParser.parse(sql, context.schema()).orElseThrow();
+                        AccessParser.parse(sql, context.catalog(), context.schema()).orElseThrow();
                 if (onlyReads()) {
                     return execute(resolved, context.scope());
                 }

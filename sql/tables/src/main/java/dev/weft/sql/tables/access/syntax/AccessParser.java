@@ -25,16 +25,22 @@ public final class AccessParser {
     private static final int PASSWORD_LENGTH_MAX = 256;
 
     private final Tokens tokens;
+    private final String currentCatalog;
     private final String currentSchema;
 
-    private AccessParser(String sql, String currentSchema) {
+    private AccessParser(String sql, String currentCatalog, String currentSchema) {
         this.tokens = new Tokens(sql);
+        this.currentCatalog = currentCatalog;
         this.currentSchema = currentSchema;
     }
 
     /** Parses a statement. The result is empty if it is not about users, roles or grants. */
     public static Optional<AccessStatement> parse(String sql, String currentSchema) {
-        AccessParser parser = new AccessParser(sql, currentSchema);
+        return parse(sql, "weft", currentSchema);
+    }
+
+    public static Optional<AccessStatement> parse(String sql, String currentCatalog, String currentSchema) {
+        AccessParser parser = new AccessParser(sql, currentCatalog, currentSchema);
         Optional<AccessStatement> statement = Optional.ofNullable(parser.statement());
         if (statement.isPresent()) {
             parser.tokens.expectEnd();
@@ -116,28 +122,32 @@ public final class AccessParser {
             return name.equals("weft") ? new Securable.Catalog() : new Securable.Attached(name);
         }
         if (tokens.accept("MODEL")) {
-            return new Securable.Model(path(1, "a model's name").getLast());
+            return new Securable.Model(path(1, "weft", "a model's name").getLast());
         }
         if (tokens.accept("SCHEMA")) {
-            return new Securable.Schema(path(1, "a schema's name").getLast());
+            return new Securable.Schema(
+                    path(1, currentCatalog, "a schema's name").getLast());
         }
         if (!tokens.accept("TABLE")) {
             tokens.accept("VIEW");
         }
-        List<String> path = path(2, "a table's name");
+        List<String> path = path(2, currentCatalog, "a table's name");
         return new Securable.Table(
                 new SchemaTableName(path.size() == 1 ? currentSchema : path.getFirst(), path.getLast()));
     }
 
     /** The parts of a qualified name, without the catalog's. */
-    private List<String> path(int partsMax, String what) {
+    private List<String> path(int partsMax, String usualCatalog, String what) {
         Token first = tokens.peek();
         List<String> path = new ArrayList<>();
         do {
             path.add(tokens.name(what));
         } while (path.size() <= partsMax && tokens.accept("."));
-        if (path.size() > partsMax && !path.removeFirst().equals("weft")) {
-            throw tokens.error(first, "Outside the catalog weft, a grant covers a whole catalog: use ON CATALOG");
+        String catalog = path.size() > partsMax ? path.removeFirst() : usualCatalog;
+        if (!catalog.equalsIgnoreCase("weft")) {
+            throw tokens.error(
+                    first,
+                    "Outside the catalog weft, a grant covers a whole catalog: use ON CATALOG, or begin the name with weft");
         }
         return path;
     }
