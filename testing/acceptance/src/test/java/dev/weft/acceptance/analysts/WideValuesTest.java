@@ -125,6 +125,14 @@ final class WideValuesTest {
     }
 
     @Test
+    void aHistogramOfMillionsOfBucketsFailsOnlyItsStatement() {
+        String histogram = "SELECT cardinality(numeric_histogram(%d, id))" + NUMBERS;
+        assertThat(sql.longValue(histogram.formatted(100_000, 100_000))).isEqualTo(100_000);
+        assertThatThrownBy(() -> sql.rows(histogram.formatted(5_000_000, 20_000_000)))
+                .hasMessageContaining("memory limit");
+    }
+
+    @Test
     void aPredictionThatNeedsMoreThanTheNodeIsRefused() {
         String create = """
                 CREATE OR REPLACE MODEL padded AS SELECT 1e0 * id AS x %s USING RECURSIVE

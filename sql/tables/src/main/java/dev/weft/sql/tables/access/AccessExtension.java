@@ -72,8 +72,8 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             @Override
             public List<List<Object>> run(Context context) {
                 // The statement is parsed again, since only now is the client's schema known.
-                AccessStatement resolved =
-                        AccessParser.parse(sql, context.catalog(), context.schema()).orElseThrow();
+                AccessStatement resolved = AccessParser.parse(sql, context.catalog(), context.schema())
+                        .orElseThrow();
                 if (onlyReads()) {
                     return execute(resolved, context.scope());
                 }

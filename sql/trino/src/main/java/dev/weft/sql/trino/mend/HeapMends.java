@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.mend;
 
+import dev.weft.cluster.base.Heap;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.heap.FoldedConstants;
@@ -11,6 +12,8 @@ import io.trino.execution.buffer.PageSplitterUtil;
 import io.trino.operator.OperatorContext;
 import io.trino.operator.output.PagePartitioner;
 import io.trino.spi.Page;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.metrics.Metrics;
 import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Constant;
@@ -24,6 +27,8 @@ import java.util.Optional;
 public final class HeapMends {
     /** The size of Trino's own pieces. */
     private static final long PIECE_BYTES = 2 << 20;
+
+    private static final long BUCKETS_MAX = Heap.BYTES / 1024;
 
     private HeapMends() {}
 
@@ -84,6 +89,24 @@ public final class HeapMends {
             FoldedConstants.note(session.getQueryId(), ((Call) call).arguments(), result);
         }
         return folded;
+    }
+
+    /** Next, each of these values becomes several objects, in loops that outrun the heap's alarm. */
+    @Fault(
+            is = "`numeric_histogram` with millions of buckets fills the heap",
+            cure = "`HeapMends` refuses over a million for each GB",
+            test = "`WideValuesTest`")
+    @Mend("operator/aggregation/NumericHistogram.mergeSameBuckets")
+    public static int countBuckets(MethodHandle original, double[] values, double[] weights, int count)
+            throws Throwable {
+        int different = (int) original.invoke(values, weights, count);
+        if (different > BUCKETS_MAX) {
+            throw new TrinoException(
+                    StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,
+                    "A histogram of over %d buckets exceeds the memory limit of a node; ask for fewer"
+                            .formatted(BUCKETS_MAX));
+        }
+        return different;
     }
 
     /** An operator that asks for one huge array fails with the JVM's error, which says neither what to do nor whose fault it is. */
