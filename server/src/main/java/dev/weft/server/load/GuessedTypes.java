@@ -73,6 +73,10 @@ final class GuessedTypes {
 
     private String choose(String name, ColumnGuess guess, boolean isMarkedText) {
         String type = TypeGuess.bestType(guess.types(), order);
+        if (isMarkedText && guess.marks().hasBare()) {
+            // As text, the string "1" would become one with the number 1 beside it.
+            return "json";
+        }
         if (isMarkedText) {
             return type.equals(TEXT)
                     ? TEXT

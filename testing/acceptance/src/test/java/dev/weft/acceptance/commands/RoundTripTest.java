@@ -130,6 +130,12 @@ final class RoundTripTest {
     }
 
     @Test
+    void aStringOfJsonStaysApartFromTheValueThatItSpells(@TempDir Path dir) {
+        comeBack("spelled", """
+        SELECT json_parse(j) j FROM UNNEST(ARRAY['1', '"1"', '"NA"', '{}', '"{}"', '"01.02.2026"', '""']) t(j)""", dir.resolve("mixed.jsonl"), "TABLE %s");
+    }
+
+    @Test
     @KnownBug(value = "unloaded-texts-come-back-as-arrays", failsWith = "array(real)")
     void textsThatLookLikeArraysStayTextsInATableOfOnlyTexts(@TempDir Path dir) {
         String file = dir.resolve("lists.csv").toString();

@@ -4,6 +4,7 @@ import static dev.weft.sql.io.unload.FileTypes.refusal;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.Uploads;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.io.load.text.TextMarks;
@@ -81,7 +82,7 @@ final class TextValues {
         }
     }
 
-    /** Writes a row of JSON Lines. A text that looks like a date begins with an escape, which any reader undoes, and by which a new table keeps it as text. */
+    /** Writes a row of JSON Lines. A text that looks like another value begins with an escape, which any reader undoes, and by which a new table keeps it as text. */
     static void appendRecord(List<String> names, List<Type> types, Page page, int position, StringBuilder out) {
         appendObject(
                 names,
@@ -89,10 +90,9 @@ final class TextValues {
                     Block values = page.getBlock(field);
                     int first = out.length() + 1;
                     appendJson(types.get(field), values, position, out);
-                    if (FieldParser.holdsText(types.get(field))
-                            && !values.isNull(position)
+                    if (out.charAt(first - 1) == '"'
                             && out.charAt(first) != '\\'
-                            && TextMarks.mayBeTime(text(types.get(field), values, position))) {
+                            && needsMark(types.get(field), values, position)) {
                         out.replace(first, first + 1, "\\u" + HexFormat.of().toHexDigits(out.charAt(first)));
                     }
                 },
@@ -121,6 +121,14 @@ final class TextValues {
             }
             default -> appendScalar(type, text(type, values, position), out);
         }
+    }
+
+    private static boolean needsMark(Type type, Block values, int position) {
+        if (FieldParser.isJson(type)) {
+            return TextMarks.mayBeJsonValue(
+                    Json.read(type.getSlice(values, position).toStringUtf8(), String.class));
+        }
+        return FieldParser.holdsText(type) && TextMarks.mayBeTime(text(type, values, position));
     }
 
     private static void appendArray(Type type, Block elements, StringBuilder out) {

@@ -23,7 +23,9 @@ final class NestedParsers {
     /** A piece of a list that has single quotes, as Python and DuckDB print one. */
     private static final Pattern IN_SINGLE_QUOTES = Pattern.compile("(?s)'.*|.*'\\)?");
 
-    private static final Pattern PYTHONS_NULL = Pattern.compile("(?s)(?:None|nan|NaT|<NA>)(?:\\s.*)?");
+    /** Python's words for NULL, and numbers with spaces between them, as NumPy prints a whole array. */
+    private static final Pattern PYTHONS_VALUES =
+            Pattern.compile("(?s)(?:None|nan|NaT|<NA>)(?:\\s.*)?|-?\\d[-+.e\\d]*+\\s[-+.e\\d\\s]++");
 
     private NestedParsers() {}
 
@@ -52,7 +54,7 @@ final class NestedParsers {
         }
         String bare = element.toStringUtf8();
         if (IN_SINGLE_QUOTES.matcher(bare).matches()
-                || (array.getByte(0) == '[' && PYTHONS_NULL.matcher(bare).matches())) {
+                || (array.getByte(0) == '[' && PYTHONS_VALUES.matcher(bare).matches())) {
             throw new Misreading(
                     Sighting.shortened(array)
                             + " is a list as Python or DuckDB prints it; write it as JSON, with json.dumps or to_json, or use Parquet");

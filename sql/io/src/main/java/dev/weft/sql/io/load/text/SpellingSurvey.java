@@ -18,9 +18,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /** Gathers the {@link Spellings} of one piece. */
 final class SpellingSurvey {
+    private static final Pattern INFINITY = Pattern.compile("(?i)[-+]?inf(?:inity)?");
+
     private interface Surveyor {
         void add(Slice text, Form form);
     }
@@ -101,6 +104,10 @@ final class SpellingSurvey {
         }
     }
 
+    private static boolean isSurelyNumber(String text) {
+        return NumberForms.isNumeral(text) || INFINITY.matcher(text).matches();
+    }
+
     private final class Leaf implements Surveyor {
         private final Kind kind;
         private final Map<Sign, Sighting> seen = new EnumMap<>(Sign.class);
@@ -126,7 +133,7 @@ final class SpellingSurvey {
                 note(Sign.NO_CODE, word);
             } else if (form != Form.JSON_VALUE) {
                 addMarked(word);
-            } else if (NumberForms.isPlain(word)) {
+            } else if (!seen.containsKey(Sign.NO_CODE) && isSurelyNumber(word.toStringAscii())) {
                 // JSON's own numbers are certain, and say nothing about the decimal mark in its strings.
                 note(Sign.NO_CODE, word);
             }
@@ -143,7 +150,9 @@ final class SpellingSurvey {
             boolean fitsComma = DecimalMark.COMMA.spells(text);
             boolean fitsPoint = DecimalMark.POINT.spells(text);
             if (!fitsComma && !fitsPoint) {
-                if (kind == Kind.OTHER) {
+                if (isSurelyNumber(text)) {
+                    note(Sign.NO_CODE, word);
+                } else if (kind == Kind.OTHER) {
                     note(Sign.WORD, word);
                 }
                 return;

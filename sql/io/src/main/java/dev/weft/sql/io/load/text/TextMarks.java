@@ -1,6 +1,7 @@
 package dev.weft.sql.io.load.text;
 
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -10,7 +11,7 @@ import java.util.regex.Pattern;
  *
  * @param marked the first text that has such a mark
  * @param hasHabit whether a plain word has needless quotes
- * @param hasBare whether some value has no quotes
+ * @param hasBare whether some value has no quotes, in CSV or in JSON
  */
 public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean hasBare) {
     static final TextMarks NONE = new TextMarks(Optional.empty(), false, false);
@@ -27,7 +28,12 @@ public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean has
                 || mayBeTime(word);
     }
 
-    /** Times are all that a string of JSON can be taken for. */
+    /** Whether a string of JSON would be mistaken, once it has lost its quotes, for one of the other values in its column. */
+    public static boolean mayBeJsonValue(String text) {
+        return text.startsWith("{") || mayBeValue(text) || Conventions.mayMeanNull(Slices.utf8Slice(text));
+    }
+
+    /** Times are all that a column of JSON strings can be taken for. */
     public static boolean mayBeTime(String text) {
         return TimeSpellings.mayBeTime(text.strip());
     }
@@ -45,9 +51,12 @@ public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean has
     /** These marks and that of a value in the current row. */
     TextMarks with(TextRows rows, int column, Slice value) {
         return switch (rows.form(column)) {
-            case BARE -> hasBare ? this : new TextMarks(marked, hasHabit, true);
+            case BARE, JSON_VALUE -> hasBare ? this : new TextMarks(marked, hasHabit, true);
             case QUOTED -> hasHabit ? this : withQuoted(rows, value);
-            default -> rows instanceof JsonRows json && json.beginsWithEscape(column) ? withMarked(rows, value) : this;
+            default ->
+                rows instanceof JsonRows json && json.beginsWithEscape(column) && mayBeJsonValue(value.toStringUtf8())
+                        ? withMarked(rows, value)
+                        : this;
         };
     }
 

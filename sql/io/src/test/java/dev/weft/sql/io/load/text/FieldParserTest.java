@@ -75,6 +75,7 @@ final class FieldParserTest {
                 "[red, 'nuts, salted', NULL]",
                 "[\"it's\", None]",
                 "[nan]",
+                "[1.5 2. ]",
                 "{'red'}",
                 "[np.str_('red')]"
             })

@@ -107,6 +107,8 @@ final class SavedFilesTest {
             a,b~+47,x~-3,y               @ none
             a,b~1E5,x~0.5,y              @ none
             a,b~1e+05,x                  @ none
+            a,b~+1,x~-inf,y              @ none
+            a,b~1e5,x~5.,y               @ none
             """)
     void doubtsNumbersByTheirNeighbours(String text, String advice) throws IOException {
         assertThat(doubt(read(text).reader(), text.charAt(1), false, DOUBLE, VARCHAR))
