@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of 377fade0 (W19)
 - **Reproduction:** W19
-- **Test:** `RoundTripTest.textsThatLookLikeOtherValuesStayTexts`
+- **Test:** `RoundTripTest.textsThatLookLikeOtherValuesStayTexts`, `RoundTripTest.aStringOfJsonStaysApartFromTheValueThatItSpells`
 
 **How it showed.** Through CSV, the texts `1.1` and `1.10` became one number, and an empty text beside `5` became NULL. Through JSON Lines, the text `01.02.2026` became a date.
 

@@ -32,8 +32,8 @@ public final class Footers {
             } catch (TooLargeException e) {
                 throw new TrinoException(
                         StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,
-                        "%s cannot be read: %s. Write it with smaller row groups, or give the nodes more memory"
-                                .formatted(file.path(), e.getMessage()));
+                        "%s cannot be read: %s. Write it with %s row groups, or give the nodes more memory"
+                                .formatted(file.path(), e.getMessage(), e.isOfFooter() ? "fewer" : "smaller"));
             } catch (IOException | RuntimeException e) {
                 if (Refusal.isOfContent(e)) {
                     throw new TrinoException(

@@ -25,11 +25,14 @@ public record FooterIndex(Part before, List<Part> groups, Part after) {
         return new FooterIndex(before, List.of(groups.get(group)), after);
     }
 
-    /** The memory for one row group at a time, which Trino's reader copies. */
+    /** The memory for one row group at a time, whose objects Trino's reader copies. */
     long bytesInTurn() {
         return before.parsedBytes()
                 + after.parsedBytes()
-                + 2 * groups.stream().mapToLong(Part::parsedBytes).max().orElse(0);
+                + groups.stream()
+                        .mapToLong(group -> group.parsedBytes() + group.objectBytes())
+                        .max()
+                        .orElse(0);
     }
 
     /** The memory for a reader that parses all of it at once. */

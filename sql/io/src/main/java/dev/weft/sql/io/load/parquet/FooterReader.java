@@ -107,7 +107,7 @@ final class FooterReader {
         int header = nextByte();
         long count = pass(bytes -> ThriftSkipper.listLength(bytes, header));
         SizeInspection.require(count >= 0 && count <= end - position, "its footer is cut short");
-        ParquetLimits.requireFit(count * BYTES_FOR_A_GROUP, ParquetLimits.FILE_BYTES, "its footer is");
+        ParquetLimits.requireFit(count * BYTES_FOR_A_GROUP, ParquetLimits.FILE_BYTES, TooLargeException.FOOTER);
         List<Part> groups = new ArrayList<>();
         while (groups.size() < count) {
             long start = position;
@@ -125,7 +125,7 @@ final class FooterReader {
     private long pass(ToLongFunction<ByteBuffer> step) throws IOException {
         for (long wanted = 1; ; wanted = Math.max(WINDOW_BYTES, 2 * wanted)) {
             long length = Math.min(wanted, end - position);
-            ParquetLimits.requireFit(length, ParquetLimits.FILE_BYTES, "its footer is");
+            ParquetLimits.requireFit(length, ParquetLimits.FILE_BYTES, TooLargeException.FOOTER);
             try {
                 return length <= WINDOW_BYTES
                         ? passWithin(length, step)

@@ -131,7 +131,7 @@ public final class ForeignParquet {
 
     private static <T> T run(SizeInspection file, FooterReader reader, FooterIndex index, long bytes, Work<T> work)
             throws IOException {
-        ParquetLimits.requireFit(bytes, ParquetLimits.FILE_BYTES, "its footer is");
+        ParquetLimits.requireFit(bytes, ParquetLimits.FILE_BYTES, TooLargeException.FOOTER);
         try {
             return ParquetLimits.FOOTERS.holding(bytes, () -> work.run(new ForeignParquet(file, reader, index)));
         } catch (UncheckedIOException e) {
