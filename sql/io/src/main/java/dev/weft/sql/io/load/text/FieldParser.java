@@ -51,8 +51,11 @@ public interface FieldParser {
             case Type _
             when isNumber(type) -> {
                 FieldParser numerals = ofScalar(type, conventions.order());
-                yield (text, form, out) ->
-                        numerals.parse(NumberMeaning.numeral(text, form, type, conventions), form, out);
+                yield (text, form, out) -> {
+                    Slice numeral = conventions.numeral(ValueSyntax.trim(text), form);
+                    numerals.parse(numeral, form, out);
+                    NumberMeaning.check(text, numeral, form, type, conventions);
+                };
             }
             default -> ofScalar(type, conventions.order());
         };

@@ -26,22 +26,21 @@ public final class NumberMeaning {
     private NumberMeaning() {}
 
     /**
-     * A field as SQL would spell it, if it is a number.
+     * Throws a {@link Misreading} if a number of the type would say something else than the field.
      *
-     * @throws Misreading if a number of the type would say something else
+     * @param numeral the field as SQL would spell it
      */
-    static Slice numeral(Slice field, Form form, Type type, Conventions conventions) {
-        Slice numeral = conventions.numeral(ValueSyntax.trim(field), form);
+    static void check(Slice field, Slice numeral, Form form, Type type, Conventions conventions) {
         if (!conventions.codesAreNumbers() && (isCode(numeral, form) || changesWhole(type, numeral))) {
             throw new Misreading("'" + Sighting.shortened(field) + "' " + MAY_BE_CODE);
         }
-        return numeral;
     }
 
     /** The same for a number that a file holds in binary. */
     public static void check(Number number, Type from, Type to, Conventions conventions) {
         if (Math.abs(number.doubleValue()) > REAL_WHOLES_MAX) {
-            var _ = numeral(spelling(number, from), Form.JSON_VALUE, to, conventions);
+            Slice numeral = spelling(number, from);
+            check(numeral, numeral, Form.JSON_VALUE, to, conventions);
         }
     }
 
@@ -96,9 +95,7 @@ public final class NumberMeaning {
 
     /** Folders pad months, days and hours to two digits, so that they sort. */
     private static boolean isCode(Slice numeral, Form form) {
-        return (NumberForms.isCode(numeral)
-                        && !(form == Form.FOLDER && numeral.length() == 2)
-                        && NumberForms.isNumeral(numeral.toStringAscii()))
+        return (NumberForms.isCode(numeral) && !(form == Form.FOLDER && numeral.length() == 2))
                 || (form == Form.JSON_STRING && NumberForms.mayBeCode(numeral));
     }
 }
