@@ -31,7 +31,8 @@ final class PreemptibleCode {
             "java.math.",
             "java.util.regex.",
             "jdk.internal.icu.",
-            "org.apache.commons.math3.");
+            "org.apache.commons.math3.",
+            "org.tartarus.snowball.");
 
     /** These loop over rows or bytes, a few instructions at a time, except for those in the next list. */
     private static final List<String> HOT = List.of(

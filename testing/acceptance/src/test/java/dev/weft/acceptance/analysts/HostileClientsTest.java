@@ -145,6 +145,7 @@ final class HostileClientsTest {
                 "SELECT max(json_exists('[' || rpad('', 2000 + 2 * n, '1,') || '1]',"
                         + " 'lax $[*]?(exists($[*]?(exists($[*]?(exists($[*]?(@ > 2)))))))')) FROM numbers",
                 "SELECT max(" + search.formatted("n") + ") FROM numbers",
+                "SELECT max(length(word_stem(rpad('', 4000000 + n, 'ß'), 'de'))) FROM numbers",
                 "SELECT max(CAST(rpad('0.', 9000000 + n, '9') AS decimal(38, 2))) FROM numbers",
                 "SELECT count(*) FROM (SELECT a.n FROM numbers a, numbers b WHERE b.n <= 30)"
                         + " MATCH_RECOGNIZE (ORDER BY n MEASURES count(*) AS c PATTERN (A* B) DEFINE B AS n < 0)",
