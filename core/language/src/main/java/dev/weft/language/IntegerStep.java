@@ -1,5 +1,6 @@
 package dev.weft.language;
 
+import dev.weft.tensor.Fold;
 import dev.weft.tensor.Formula;
 import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
@@ -139,7 +140,7 @@ final class IntegerStep {
     private boolean seesRounded(Operator reader, int value) {
         return switch (reader) {
             case Operator.Product _ -> true;
-            case Operator.Reduce reduce -> reduce.over() == Operator.Axis.ROWS;
+            case Operator.Reduce reduce -> reduce.fold() == Fold.SUM && reduce.over() == Operator.Axis.ROWS;
             case Operator.Apply apply ->
                 roundings.get(value) == UnaryFunction.INT8_RECTIFIED && onlyGatesBy(value, apply, apply.formula());
             default -> false;

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  *
  * <ol>
  *   <li>An element-wise result that has a row for each example, and that a product reads, is rounded to bfloat16. These are the
- *       activations and the errors. All of its readers see the rounded value.
+ *       activations and the errors. All of its readers see the rounded value, for which {@link RoundedMaxima} allows.
  *   <li>So is a wide one that passes products by, to be added to their result, and a wide one that has been gated. These are the stream of
  *       a residual network, and the errors that return to it.
  *   <li>A wide product that has a row for each example rounds its running sums after every 128th term. If it has more than 4,096
@@ -79,8 +79,10 @@ final class MixedPrecision implements Program {
         BitSet ofTheBatch = partsOfTheBatch(operators);
         narrowed.andNot(ofTheBatch);
         step.state().values().forEach(narrowed::clear);
+        var maxima = new RoundedMaxima(operators, narrowed);
         List<Operator> rounded = new ArrayList<>();
-        for (Operator operator : operators) {
+        for (Operator exact : operators) {
+            Operator operator = maxima.comparedAlike(exact);
             rounded.add(
                     switch (operator) {
                         case Operator.Apply(var shape, var formula, var inputs, var parameters)

@@ -246,7 +246,8 @@ final class TaskList {
             Work receive = new Work.Receive(transfer, route, source.wide());
             View target = source.withRows(rows).in(toValue);
             for (int node : route) {
-                add(receive, node, granularityOf(source), turns, gates, target);
+                // Only wide sums are decoded by the gate, and the receiver of others may not have it.
+                add(receive, node, granularityOf(source), turns, source.wide() ? gates : List.of(), target);
             }
         }
     }
