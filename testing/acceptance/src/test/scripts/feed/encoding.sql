@@ -105,7 +105,7 @@ SELECT * FROM TABLE(predict('enc_raw', TABLE(parcels)));
 SELECT * FROM TABLE(evaluate('enc_none', TABLE(parcels)));
 > ERROR: Model 'enc_none' does not exist
 SELECT * FROM TABLE(training_batch('enc_all', 61));
-> ERROR: Model 'enc_all' has no batch 61: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept
+> ERROR: Model 'enc_all' has no batch 61: iterations count from 1, must be committed, and are forgotten once no version of their run is kept
 SELECT * FROM TABLE(training_batch('enc_raw', 1));
 > ERROR: Model 'enc_raw' has no id option, so its batches cannot be listed
 SELECT * FROM TABLE(feed_scan('guess', TABLE(parcels)));

@@ -35,7 +35,7 @@ SELECT count(*) FROM TABLE(training_batch(model => 'prod', iteration => 5));
 > _col0
 > 20
 SELECT count(*) FROM TABLE(training_batch(model => 'prod', iteration => 15));
-> ERROR: Model 'prod' has no batch 15: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept
+> ERROR: Model 'prod' has no batch 15: iterations count from 1, must be committed, and are forgotten once no version of their run is kept
 
 -- A read that names nothing sees the latest.
 SELECT (SELECT max(version) FROM prod.weights) AS latest,
@@ -110,7 +110,7 @@ SELECT iteration FROM prod.history WHERE iteration >= 39 ORDER BY 1;
 > 42
 > 43
 SELECT * FROM TABLE(training_batch(model => 'prod', iteration => 41));
-> ERROR: Model 'prod' has no batch 41: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept
+> ERROR: Model 'prod' has no batch 41: iterations count from 1, must be committed, and are forgotten once no version of their run is kept
 
 -- A clone goes on as the original would, unless its options differ, and outlives it.
 CREATE MODEL twin CLONE prod FOR VERSION AS OF 41;

@@ -2,23 +2,51 @@ package dev.weft.training.encoding;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
 import dev.weft.tensor.SplitMix;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * How the fitted rows were spread over some buckets of a column's values. The first bucket is for the rows without a value.
  *
  * @param cuts where a number passes from one bucket into the next. Without any, a value's hash chooses its bucket
+ * @param common the rows of each of the commonest categories, which may share a bucket
+ * @param amounts of each of a map's common terms
  */
-public record Distribution(List<Double> cuts, List<Long> counts) {
+public record Distribution(
+        List<Double> cuts,
+        List<Long> counts,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> common,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Amounts> amounts) {
+    /** So many numbers, and what would standardise them. */
+    public record Amounts(Feature.Scaling standard, long count) {}
+
     /** There are so many that two common values seldom share one. */
     public static final int HASH_BUCKETS = 257;
 
+    public Distribution(List<Double> cuts, List<Long> counts) {
+        this(cuts, counts, Map.of(), Map.of());
+    }
+
     public Distribution {
+        common = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(common, Map.of()));
+        amounts = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(amounts, Map.of()));
         checkArgument(
                 counts.size() == (cuts.isEmpty() ? HASH_BUCKETS : cuts.size() + 2)
                         && counts.stream().allMatch(count -> count >= 0),
                 "A distribution needs a count for each bucket");
+    }
+
+    /** The cuts for numbers that have been rounded to floats. An empty last bucket begins just above the largest number. */
+    public double[] cutsAmongFloats() {
+        double[] rounded = cuts.stream().mapToDouble(Double::floatValue).toArray();
+        if (counts.getLast() == 0) {
+            rounded[rounded.length - 1] = Math.nextUp(rounded[rounded.length - 1]);
+        }
+        return rounded;
     }
 
     /** Counts keys or categories, given the {@linkplain Cells#hashes hashes} of all rows. */

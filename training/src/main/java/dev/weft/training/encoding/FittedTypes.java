@@ -51,6 +51,11 @@ public final class FittedTypes {
         return ours.equals(theirs) || ours.replaceAll("\\bchar\\b", "varchar").equals(theirs);
     }
 
+    /** Whether only one of two types of number is REAL. The same numbers are then equal only when they are rounded to that. */
+    public static boolean meetAsFloats(String given, String fitted) {
+        return given.equals("real") != fitted.equals("real");
+    }
+
     private static String family(String type) {
         return NUMBERS.matcher(SIZES.matcher(type).replaceAll("")).replaceAll("number");
     }

@@ -3,6 +3,7 @@ package dev.weft.training.encoding;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -35,9 +36,14 @@ public final class RowCounter {
     public RowCounter(Encoding encoding, List<SourceColumn> columns) {
         labels = encoding.target().map(target -> new LabelEncoder(target, columns));
         ToIntFunction<String> positions = SourceColumn.positionsIn(columns);
+        Map<String, String> fitted = FittedTypes.of(encoding);
         features = encoding.features().stream()
-                .map(feature ->
-                        new Column(feature.column(), positions.applyAsInt(feature.column()), unknownsOf(feature)))
+                .map(feature -> {
+                    int position = positions.applyAsInt(feature.column());
+                    boolean asFloats = FittedTypes.meetAsFloats(
+                            columns.get(position).type(), fitted.getOrDefault(feature.column(), ""));
+                    return new Column(feature.column(), position, unknownsOf(feature, asFloats));
+                })
                 .toList();
         unknownValues = new long[features.size()];
     }
@@ -70,10 +76,11 @@ public final class RowCounter {
         }
     }
 
-    private static Unknowns unknownsOf(Feature feature) {
+    private static Unknowns unknownsOf(Feature feature, boolean asFloats) {
         return switch (feature) {
-            case Feature.Numeric numeric -> numbersBeyond(numeric.scaling());
-            case Feature.Moment moment -> numbersBeyond(moment.cyclesOnly() ? Feature.Scaling.NONE : moment.scaling());
+            case Feature.Numeric numeric -> numbersBeyond(numeric.scaling(), asFloats);
+            case Feature.Moment moment ->
+                numbersBeyond(moment.cyclesOnly() ? Feature.Scaling.NONE : moment.scaling(), false);
             case Feature.Category category -> unknownCategories(new HashSet<>(category.values()));
             case Feature.Bag bag -> unknownBags(new HashSet<>(bag.terms()));
             case Feature.Embedded _ -> (cells, rows) -> cells.mayHaveNull() ? count(rows, cells::isNull) : 0;
@@ -81,13 +88,13 @@ public final class RowCounter {
         };
     }
 
-    private static Unknowns numbersBeyond(Feature.Scaling scaling) {
+    private static Unknowns numbersBeyond(Feature.Scaling scaling, boolean asFloats) {
         return (cells, rows) -> {
             double[] numbers = new double[rows.length];
             cells.numbers(numbers);
             long beyond = 0;
             for (double number : numbers) {
-                beyond += scaling.covers(number) ? 0 : 1;
+                beyond += scaling.covers(number) || (asFloats && (float) number == (float) scaling.fill()) ? 0 : 1;
             }
             return beyond;
         };

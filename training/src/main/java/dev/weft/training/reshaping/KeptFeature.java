@@ -1,8 +1,12 @@
 package dev.weft.training.reshaping;
 
+import com.google.common.collect.Streams;
+import dev.weft.training.encoding.ColumnReport;
+import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
+import dev.weft.training.encoding.fit.ColumnReporter;
 import dev.weft.training.reshaping.Carryover.Term;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +26,10 @@ import java.util.stream.Stream;
  */
 record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> change) {
     private static final int NAMED_VALUES_MAX = 20;
+    private static final double SHARE_BEYOND_MAX = 0.01;
+
+    /** A wave runs from -1 to 1. */
+    private static final double WAVE_BEYOND_MAX = 0.1;
 
     /**
      * Gives nothing if the two are of such different kinds that no weight of one means anything to the other.
@@ -64,6 +72,44 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
                 });
     }
 
+    /** The new fit's report of the column, made true of this feature. */
+    ColumnReport report(ColumnReport found, Feature fitted) {
+        ColumnReport report = found.encodedAs(ColumnReporter.describe(feature), feature.width());
+        boolean outgrown = !ConstantInputs.renewed(this, fitted, 0).equals(this)
+                || switch (feature) {
+                    case Feature.Numeric number ->
+                        found.distribution()
+                                        .filter(rows -> shareBeyond(number.scaling(), rows) > SHARE_BEYOND_MAX)
+                                        .isPresent()
+                                && !feature.equals(fitted);
+                    case Feature.Moment moment
+                    when fitted instanceof Feature.Moment now ->
+                        Streams.zip(
+                                        moment.waves().stream(),
+                                        now.waves().stream(),
+                                        (kept, seen) -> !seen.isConstant()
+                                                && (seen.low() < kept.low() - WAVE_BEYOND_MAX
+                                                        || seen.high() > kept.high() + WAVE_BEYOND_MAX))
+                                .anyMatch(Boolean::booleanValue);
+                    default -> false;
+                };
+        return outgrown
+                ? report.warningOf(
+                        "Many values lie beyond the bounds of its first fit, and count as those; select it under a new name to fit it afresh")
+                : report;
+    }
+
+    /** The share of the rows in the buckets that lie wholly beyond the bounds. */
+    private static double shareBeyond(Feature.Scaling bounds, Distribution rows) {
+        List<Double> cuts = rows.cuts();
+        double beyond = IntStream.range(0, cuts.size())
+                .filter(cut ->
+                        cuts.get(cut) > bounds.high() || (cut + 1 < cuts.size() && cuts.get(cut + 1) <= bounds.low()))
+                .mapToDouble(cut -> rows.counts().get(cut + 2))
+                .sum();
+        return beyond / rows.counts().stream().mapToDouble(Long::doubleValue).sum();
+    }
+
     /** What a feature feeds for a value that tells nothing: a number's mean, an unknown category or key, or no date and no term. */
     static List<Term> standInFor(Feature feature, int first) {
         float[] inputs = new float[feature.width()];
@@ -93,10 +139,7 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
     }
 
     private static Optional<KeptFeature> number(Feature.Numeric was, int first, Feature.Numeric now) {
-        if (was.scaling().isConstant() && !now.scaling().isConstant() && !was.flagsNull()) {
-            return Optional.of(new KeptFeature(
-                    now, Collections.nCopies(now.width(), List.of()), Optional.of("no longer constant")));
-        }
+
         if (was.flagsNull() || !now.flagsNull()) {
             return Optional.empty();
         }
@@ -135,7 +178,8 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
                         now.constant() && !constant ? maskRate : now.maskRate(),
                         was.addedValues() + added.size()),
                 inputs,
-                gains(flagsNull == was.flagsNull() ? added : joined(added, List.of(Encoding.NULL))));
+                gains(flagsNull == was.flagsNull() ? added : joined(added, List.of(Encoding.NULL)))
+                        .or(() -> Optional.of("no longer constant").filter(_ -> constant != was.constant())));
     }
 
     private static KeptFeature bag(Feature.Bag was, int first, Feature.Bag now) {

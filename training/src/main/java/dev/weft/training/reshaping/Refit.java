@@ -6,7 +6,6 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.encoding.fit.ColumnReporter;
 import dev.weft.training.reshaping.Carryover.Term;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 public final class Refit {
     private final Encoding old;
     private final Encoding fitted;
+    private final Map<String, Feature> found = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<Feature> features = new ArrayList<>();
     private final List<List<Term>> inputs = new ArrayList<>();
     private final List<Term> standIns = new ArrayList<>();
@@ -47,7 +48,7 @@ public final class Refit {
                 .isPresent();
         this.old = old;
         this.fitted = fitted;
-        keepOrDropOldFeatures(maskRate);
+        keepOrDropOldFeatures(maskRate, carriesOver);
         addNewFeatures();
         target = fitted.target().map(now -> KeptLabel.grown(old.target().orElseThrow(), now));
         changes.putAll(KeptLabel.changes(old.target(), target));
@@ -60,9 +61,9 @@ public final class Refit {
     public Encoding encoding() {
         List<ColumnReport> reports = fitted.reports().stream()
                 .map(report -> Optional.ofNullable(kept.get(report.column().name()))
-                        .map(known -> report.encodedAs(
-                                ColumnReporter.describe(known.feature()),
-                                known.feature().width()))
+                        .map(known -> known.report(
+                                report,
+                                Objects.requireNonNull(found.get(report.column().name()))))
                         .orElse(report))
                 .toList();
         return KeptLabel.predicting(
@@ -83,10 +84,10 @@ public final class Refit {
         return carryover;
     }
 
-    private void keepOrDropOldFeatures(double maskRate) {
+    private void keepOrDropOldFeatures(double maskRate, boolean carriesOver) {
         Map<String, String> oldTypes = FittedTypes.of(old);
         Map<String, String> types = FittedTypes.of(fitted);
-        Map<String, Feature> found = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
         fitted.features().forEach(feature -> found.put(feature.column(), feature));
         int next = 0;
         for (Feature feature : old.features()) {
@@ -96,7 +97,10 @@ public final class Refit {
             Optional<KeptFeature> same = Optional.ofNullable(found.get(feature.column()))
                     .filter(_ -> FittedTypes.readsAs(type, oldTypes.getOrDefault(feature.column(), type)))
                     .filter(_ -> !afresh.contains(feature.column()))
-                    .flatMap(now -> KeptFeature.of(feature, first, now, maskRate));
+                    .flatMap(now -> KeptFeature.of(feature, first, now, maskRate)
+                            .map(known -> carriesOver || now instanceof Feature.Numeric
+                                    ? ConstantInputs.renewed(known, now, maskRate)
+                                    : known));
             if (same.isPresent()) {
                 kept.put(feature.column(), same.get());
                 features.add(same.get().feature());

@@ -1,5 +1,6 @@
 package dev.weft.training.version;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.model.Model;
@@ -7,6 +8,7 @@ import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -15,8 +17,21 @@ import java.util.stream.Stream;
  *
  * @param after the version that the job started from, or -1
  * @param model as it was defined then, which is the definition of all versions that the recipe made
+ * @param lastIteration of the job, once only earlier versions of it are kept
  */
-public record TrainingRecipe(long after, Model model, FrozenQuery source) {
+public record TrainingRecipe(
+        long after,
+        Model model,
+        FrozenQuery source,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lastIteration) {
+    public TrainingRecipe(long after, Model model, FrozenQuery source) {
+        this(after, model, source, Optional.empty());
+    }
+
+    TrainingRecipe endingWith(long iteration) {
+        return new TrainingRecipe(after, model, source, Optional.of(iteration));
+    }
+
     public FeedSpec feedSpec(Store store) {
         return new FeedSpec(
                 source,

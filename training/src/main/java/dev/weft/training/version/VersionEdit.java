@@ -10,6 +10,7 @@ import dev.weft.training.model.ModelException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -130,7 +131,22 @@ public final class VersionEdit {
         Sets.difference(versions.keySet(), kept).forEach(number -> transaction.delete(Versions.key(model, number)));
         Set<Long> needed = kept.stream().map(recipes::lowerKey).collect(Collectors.toSet());
         Sets.difference(recipes.keySet(), needed).forEach(after -> transaction.delete(recipes.get(after)));
+        needed.stream().filter(Objects::nonNull).forEach(after -> noteEndOfRun(after, kept));
         return transaction;
+    }
+
+    /** Once a job's last version goes, only its recipe can tell which iterations were its own. */
+    private void noteEndOfRun(long after, Set<Long> kept) {
+        long next = Objects.requireNonNullElse(recipes.higherKey(after), Long.MAX_VALUE);
+        Version last = versions.floorEntry(next).getValue();
+        if (!kept.contains(last.number()) && last.origin().isEmpty()) {
+            snapshot.get(recipes.get(after))
+                    .filter(entry ->
+                            entry.as(TrainingRecipe.class).lastIteration().isEmpty())
+                    .ifPresent(entry -> transaction
+                            .requireUnchanged(entry.key())
+                            .put(entry.key(), entry.as(TrainingRecipe.class).endingWith(last.number()), entry.roots()));
+        }
     }
 
     private Set<Long> kept() {

@@ -131,14 +131,18 @@ public final class Versions {
         return model.definedAs(recipeOf(snapshot, model, version).model());
     }
 
-    /** What made a committed iteration, for as long as that or a later version of the same job is kept. */
+    /** What made a committed iteration, for as long as any version of the same job is kept. */
     public static Optional<TrainingRecipe> recipe(Snapshot snapshot, Model model, long iteration) {
         return all(snapshot, model).stream()
                 .filter(version -> version.number() >= iteration)
                 .findFirst()
                 .filter(version -> version.origin().isEmpty())
                 .map(version -> recipeOf(snapshot, model, version))
-                .filter(recipe -> recipe.after() < iteration);
+                .filter(recipe -> recipe.after() < iteration)
+                .or(() -> recipes(snapshot, model).stream()
+                        .filter(recipe -> recipe.after() < iteration
+                                && iteration <= recipe.lastIteration().orElse(-1L))
+                        .findFirst());
     }
 
     /** Keeps one version besides the others while the lease lasts, in place of any that was held before. */

@@ -260,6 +260,25 @@ final class ExchangeTest {
         assertClose(actual, predict("handmade", "").stream().map(List::getFirst).toList());
     }
 
+    /** A sum that differs in its last bit is now and then rounded the other way, so single rows differ more. */
+    @ParameterizedTest
+    @ValueSource(strings = {"relu", "tanh"})
+    void aWideNetworkRoundsInOnnxRuntimeAsItDoesInPredict(String activation) throws OrtException {
+        sql.execute(
+                "CREATE OR REPLACE MODEL handmade WITH (label = 'heavy', hidden = ARRAY[520, 530, 512], activation = '%s', precision = 'int8') AS SELECT weight, colour, id %% 3 = 0 AS heavy FROM things"
+                        .formatted(activation));
+        sql.execute("TRAIN MODEL handmade FOR 3 ITERATIONS");
+        List<List<Object>> expected = predict("handmade", "");
+        float[][] actual = (float[][]) OnnxFile.run(export("handmade", activation + ".onnx"), rawColumns())
+                .get("probabilities");
+        double[] gaps = IntStream.range(0, actual.length)
+                .mapToDouble(row -> Math.abs(
+                        actual[row][0] - (Double) ((List<?>) expected.get(row).get(1)).getFirst()))
+                .sorted()
+                .toArray();
+        assertThat(gaps[gaps.length * 9 / 10]).isLessThan(1e-5);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"layer", "rms"})
     void aResidualNetworkGoesToOnnxRuntimeAndThroughSafetensors(String normalization) throws OrtException {
@@ -281,7 +300,7 @@ final class ExchangeTest {
     }
 
     @Test
-    void anEightBitModelIsExportedInFloat32AndDiffersLittle() throws OrtException {
+    void noRowOfAnEightBitExportDiffersMuch() throws OrtException {
         sql.execute(MIXED.replace("ARRAY[150, 33]", "ARRAY[300, 270], precision = 'int8'")
                 .replace("0.01", "0.001")
                 .formatted("rounded", FEATURES, "id <= 900"));
@@ -295,7 +314,7 @@ final class ExchangeTest {
                                 - doubles((List<?>) predictions.get(row).get(1))[0]))
                         .max()
                         .orElseThrow())
-                .isBetween(1e-5, 0.03);
+                .isLessThan(0.003);
     }
 
     @Test

@@ -106,14 +106,41 @@ final class StuckWorkTest {
                     (s, i) -> s + reduce(sequence(1, n), 0e0, (t, j) -> t + sin(i + j + id), t -> t), s -> s)) < 1e99""");
         sql.execute("UPDATE cost SET n = 10000");
         sql.execute("TRAIN MODEL checked FOR 1000 ITERATIONS WITH (wait = false, commit_every = 2)");
-        awaitJob(sql, "checked", "at its first check", job -> "scoring the held-out rows".equals(job.get("activity")));
+        awaitJob(
+                sql,
+                "checked",
+                "stuck in counting those rows",
+                job -> String.valueOf(job.get("stalled_because")).contains("waiting for query"));
+        stopUnpublished("checked");
+    }
 
+    /** The loss needs one product, and a prediction hundreds. */
+    @Test
+    void aStopEndsAJobWhoseFirstCheckNeverEnds() {
+        sql.execute("""
+        CREATE MODEL pondering WITH (label = 'y', id = 'id', holdout = 'id > 900', holdout_rows = 0, validate_every = 5, precision = 'float32')
+        AS SELECT id, sin(id) AS x, id % 2 = 0 AS y FROM TABLE(sequence(1, 2000000)) t(id) USING RECURSIVE
+            w[0] AS (random_blocks(feature_width, label_width)),
+            z[i:1...] AS (matmul(features[i], w[i-1])),
+            cost[i:1...] AS (mean(cross_entropy(z[i], labels[i]))),
+            v[0] AS (random_blocks(512, 512, stream => 2, scale => 0.05)),
+            h[i:1...][0] AS (pad_columns(z[i], 0, 510)),
+            h[i:1...][l:1...300] AS (tanh(matmul(h[i][l-1], v[0]))),
+            p[i:1...] AS (columns(h[i][300], 1, 2))
+        MINIMIZE cost[i] OVER w PREDICT p[i]""");
+        sql.execute("TRAIN MODEL pondering FOR 1000 ITERATIONS WITH (wait = false, commit_every = 2)");
+        awaitJob(
+                sql, "pondering", "at its first check", job -> "scoring the held-out rows".equals(job.get("activity")));
+        stopUnpublished("pondering");
+    }
+
+    private static void stopUnpublished(String model) {
         Thread.ofVirtual().start(() -> {
             try (Sql stopper = cluster.connect()) {
-                stopper.execute("STOP TRAINING checked");
+                stopper.execute("STOP TRAINING " + model);
             }
         });
-        assertThat(awaitEnd("checked")).containsEntry("state", "stopped").containsEntry("published", false);
+        assertThat(awaitEnd(model)).containsEntry("state", "stopped").containsEntry("published", false);
         awaitNoScan();
     }
 

@@ -5,6 +5,7 @@ import dev.weft.training.encoding.ColumnReport;
 import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** Compares rows with those that an encoding was fitted to. It is not thread-safe. */
@@ -37,10 +40,15 @@ public final class DriftMeter {
 
     /** @param readsVectors false for a scan that fetches only some rows' vectors */
     public DriftMeter(Encoding encoding, List<SourceColumn> columns, boolean readsVectors) {
-        readings = readingsOf(encoding);
+        Map<String, String> fitted = FittedTypes.of(encoding);
+        ToIntFunction<String> positionOf = SourceColumn.positionsIn(columns);
+        readings = readingsOf(
+                encoding,
+                name -> FittedTypes.meetAsFloats(
+                        columns.get(positionOf.applyAsInt(name)).type(), fitted.getOrDefault(name, "")));
         positions = readings.stream()
                 .map(reading -> reading.feature().column())
-                .mapToInt(SourceColumn.positionsIn(columns))
+                .mapToInt(positionOf)
                 .toArray();
         sums = readings.stream()
                 .map(reading -> new long
@@ -71,7 +79,7 @@ public final class DriftMeter {
     /** A finding for each feature, the largest drift first. */
     public static List<Finding> findings(Encoding encoding, DriftSums sums) {
         Map<String, Drift> drifts = new HashMap<>();
-        Streams.forEachPair(readingsOf(encoding).stream(), sums.byGauge().stream(), (reading, gathered) -> {
+        Streams.forEachPair(readingsOf(encoding, _ -> false).stream(), sums.byGauge().stream(), (reading, gathered) -> {
             if (gathered.length > 0) {
                 drifts.merge(reading.feature().column(), reading.gauge().driftOf(gathered), Drift::orWorse);
             }
@@ -90,23 +98,36 @@ public final class DriftMeter {
                 .toList();
     }
 
-    private static List<Reading> readingsOf(Encoding encoding) {
+    private static List<Reading> readingsOf(Encoding encoding, Predicate<String> asFloats) {
         Map<String, ColumnReport> reports = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         encoding.reports().forEach(report -> reports.put(report.column().name(), report));
         return encoding.features().stream()
-                .flatMap(feature ->
-                        gaugesOf(feature, Optional.ofNullable(reports.get(feature.column())), encoding.rows()).stream()
-                                .map(gauge -> new Reading(feature, gauge)))
+                .flatMap(feature -> gaugesOf(
+                                feature,
+                                Optional.ofNullable(reports.get(feature.column())),
+                                encoding.rows(),
+                                asFloats.test(feature.column()))
+                        .stream()
+                        .map(gauge -> new Reading(feature, gauge)))
                 .toList();
     }
 
     /** A feature without a stored distribution is compared by whatever else the encoding records of it. */
-    private static List<Gauge> gaugesOf(Feature feature, Optional<ColumnReport> report, long rows) {
+    private static List<Gauge> gaugesOf(Feature feature, Optional<ColumnReport> report, long rows, boolean asFloats) {
         Optional<Distribution> distribution = report.flatMap(ColumnReport::distribution);
         List<Gauge> gauges = new ArrayList<>();
         if (distribution.isPresent()) {
             boolean bags = feature instanceof Feature.Bag || (feature instanceof Feature.Embedded keys && keys.bag());
-            gauges.add(new Gauge.Buckets(distribution.get(), bags));
+            Distribution fitted = distribution.get();
+            gauges.add(new Gauge.Buckets(fitted, bags, asFloats));
+            if (!fitted.common().isEmpty()) {
+                gauges.add(Gauge.Categories.of(
+                        fitted.common(),
+                        fitted.counts().stream().mapToLong(Long::longValue).sum()));
+            }
+            if (!fitted.amounts().isEmpty()) {
+                gauges.add(Gauge.Amounts.of(fitted.amounts()));
+            }
             // A new category may hide in the bucket of a common one.
             if (feature instanceof Feature.Category category) {
                 shareOfOthers(category, report, rows)

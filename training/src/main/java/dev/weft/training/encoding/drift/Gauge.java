@@ -6,7 +6,13 @@ import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.Feature.Scaling;
+import dev.weft.training.encoding.FeatureEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** One comparison of a column with its fitted rows. What it gathers are sums of whole numbers, so the rows' order does not show. */
 sealed interface Gauge {
@@ -17,8 +23,12 @@ sealed interface Gauge {
 
     Drift driftOf(long[] sums);
 
-    /** Compares with a stored distribution. */
-    record Buckets(Distribution fitted, boolean bags) implements Gauge {
+    /**
+     * Compares with a stored distribution.
+     *
+     * @param asFloats whether numbers and cuts are rounded first
+     */
+    record Buckets(Distribution fitted, boolean bags, boolean asFloats) implements Gauge {
         @Override
         public int sums() {
             return fitted.counts().size();
@@ -29,7 +39,11 @@ sealed interface Gauge {
             if (!fitted.cuts().isEmpty()) {
                 double[] numbers = new double[size];
                 cells.numbers(numbers);
-                Distribution.countNumbers(numbers, rows, Doubles.toArray(fitted.cuts()), sums);
+                if (asFloats) {
+                    Arrays.setAll(numbers, row -> (float) numbers[row]);
+                }
+                Distribution.countNumbers(
+                        numbers, rows, asFloats ? fitted.cutsAmongFloats() : Doubles.toArray(fitted.cuts()), sums);
             } else if (bags) {
                 Distribution.countBags(cells, rows, sums);
             } else {
@@ -42,6 +56,64 @@ sealed interface Gauge {
         @Override
         public Drift driftOf(long[] sums) {
             return Drift.between(Longs.toArray(fitted.counts()), sums);
+        }
+    }
+
+    /** Compares the rows of each common category, and then those of all others together. */
+    record Categories(Map<String, Integer> positions, List<Long> fitted) implements Gauge {
+        static Categories of(Map<String, Long> common, long fittedRows) {
+            List<Long> counts = new ArrayList<>(common.values());
+            counts.add(fittedRows - counts.stream().mapToLong(Long::longValue).sum());
+            return new Categories(FeatureEncoder.positionsOf(List.copyOf(common.keySet())), counts);
+        }
+
+        @Override
+        public int sums() {
+            return fitted.size();
+        }
+
+        @Override
+        public void add(Cells cells, int size, int[] rows, long[] sums) {
+            int others = positions.size();
+            sums[others] += rows.length;
+            cells.countTexts(rows, (text, count) -> {
+                sums[others] -= count;
+                sums[positions.getOrDefault(text, others)] += count;
+            });
+        }
+
+        @Override
+        public Drift driftOf(long[] sums) {
+            return Drift.between(Longs.toArray(fitted), sums);
+        }
+    }
+
+    /** Compares the mean amount of each of a map's common terms, where it is not 0, as {@link Means} does. */
+    record Amounts(Map<String, Integer> positions, List<Distribution.Amounts> fitted) implements Gauge {
+        static Amounts of(Map<String, Distribution.Amounts> byTerm) {
+            return new Amounts(FeatureEncoder.positionsOf(List.copyOf(byTerm.keySet())), List.copyOf(byTerm.values()));
+        }
+
+        @Override
+        public int sums() {
+            return 3 * fitted.size();
+        }
+
+        @Override
+        public void add(Cells cells, int size, int[] rows, long[] sums) {
+            IntStream.of(rows)
+                    .filter(row -> !cells.isNull(row))
+                    .forEach(row -> cells.terms(row, (term, amount) -> {
+                        Integer position = positions.get(term);
+                        if (position != null && amount != 0) {
+                            Means.add(fitted.get(position).standard(), (float) amount, position, sums);
+                        }
+                    }));
+        }
+
+        @Override
+        public Drift driftOf(long[] sums) {
+            return Means.worstOf(sums, term -> fitted.get(term).count());
         }
     }
 
@@ -107,26 +179,35 @@ sealed interface Gauge {
                 Scaling scaling = elements.get(element);
                 // A model that does not standardize has not recorded the deviation.
                 if (Double.isFinite(values[element]) && (scaling.mean() != 0 || scaling.scale() != 1)) {
-                    double deviations = Math.clamp(
-                            scaling.apply(values[element]) - scaling.apply(scaling.fill()),
-                            -DEVIATIONS_MAX,
-                            DEVIATIONS_MAX);
-                    sums[3 * element]++;
-                    sums[3 * element + 1] += Math.round(deviations * UNIT);
-                    sums[3 * element + 2] += Math.round(deviations * deviations * UNIT);
+                    add(scaling, values[element], element, sums);
                 }
             }
         }
 
+        private static void add(Scaling scaling, double value, int element, long[] sums) {
+            double deviations =
+                    Math.clamp(scaling.apply(value) - scaling.apply(scaling.fill()), -DEVIATIONS_MAX, DEVIATIONS_MAX);
+            sums[3 * element]++;
+            sums[3 * element + 1] += Math.round(deviations * UNIT);
+            sums[3 * element + 2] += Math.round(deviations * deviations * UNIT);
+        }
+
         @Override
         public Drift driftOf(long[] sums) {
+            return worstOf(sums, _ -> fittedRows);
+        }
+
+        private static Drift worstOf(long[] sums, IntToLongFunction fittedCount) {
             Drift worst = new Drift(0, false);
             for (int at = 0; at < sums.length; at += 3) {
                 long count = Math.max(1, sums[at]);
                 double mean = sums[at + 1] / UNIT / count;
                 double variance = Math.max(1, sums[at + 2] / UNIT / count - mean * mean);
-                worst = worst.orWorse(
-                        Drift.of(mean * mean, mean * mean / (variance / count + 1.0 / fittedRows), 1, elements.size()));
+                worst = worst.orWorse(Drift.of(
+                        mean * mean,
+                        mean * mean / (variance / count + 1.0 / fittedCount.applyAsLong(at / 3)),
+                        1,
+                        sums.length / 3));
             }
             return worst;
         }

@@ -106,7 +106,7 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                 nullShare(position),
                 otherShare,
                 warning,
-                DistributionFitter.of(feature, profile.summary(position), profile.rows()));
+                DistributionFitter.of(feature, column(position), profile.summary(position), profile.rows()));
     }
 
     /** The number that lies furthest beyond the bounds, if any does. */

@@ -3,24 +3,71 @@ package dev.weft.training.encoding.fit;
 import com.google.common.primitives.Longs;
 import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.SourceColumn;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Decides what is kept of a feature's values, for later rows to be compared with. */
 final class DistributionFitter {
     private static final int QUANTILES = 16;
 
+    private static final int COMMON_VALUES_MAX = 64;
+
+    /** A value with fewer rows may be among the commonest by chance, and its amounts say little. */
+    private static final int COMMON_ROWS_MIN = 50;
+
     private DistributionFitter() {}
 
     /** Dates get none, since they always move on. A vector's elements are too many. */
-    static Optional<Distribution> of(Feature feature, SourceProfile.Summary summary, long rows) {
+    static Optional<Distribution> of(Feature feature, SourceColumn column, SourceProfile.Summary summary, long rows) {
         return switch (feature) {
             case Feature.Numeric _ -> Optional.of(ofNumbers(summary, rows));
             case Feature.Category _, Feature.Bag _, Feature.Embedded _ ->
-                Optional.of(new Distribution(List.of(), List.copyOf(Longs.asList(summary.byHash()))));
+                Optional.of(new Distribution(
+                        List.of(),
+                        List.copyOf(Longs.asList(summary.byHash())),
+                        column.kind() == SourceColumn.Kind.CATEGORY ? commonValues(summary) : Map.of(),
+                        feature instanceof Feature.Bag bag && column.isMap()
+                                ? amounts(bag, column, summary)
+                                : Map.of()));
             case Feature.Moment _, Feature.Vector _ -> Optional.empty();
         };
+    }
+
+    private static Map<String, Long> commonValues(SourceProfile.Summary summary) {
+        return summary.values().counts().orElse(Map.of()).entrySet().stream()
+                .filter(value -> value.getValue() >= COMMON_ROWS_MIN)
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed().thenComparing(Map.Entry.comparingByKey()))
+                .limit(COMMON_VALUES_MAX)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    private static Map<String, Distribution.Amounts> amounts(
+            Feature.Bag bag, SourceColumn column, SourceProfile.Summary summary) {
+        Map<String, Distribution.Amounts> amounts = new HashMap<>();
+        for (String term : bag.terms()) {
+            summary.bags()
+                    .orElseThrow()
+                    .weightsOf(term)
+                    .filter(numbers -> numbers.count() >= COMMON_ROWS_MIN)
+                    .ifPresent(numbers -> {
+                        Feature.Scaling standard = new ScalingFitter(column).standard(numbers, numbers.count());
+                        // An amount that never varied has no deviation, and is measured in its own size.
+                        amounts.put(
+                                term,
+                                new Distribution.Amounts(
+                                        standard.isConstant()
+                                                ? Feature.Scaling.unbounded(
+                                                        standard.mean(), Math.abs(standard.mean()), standard.mean())
+                                                : standard,
+                                        numbers.count()));
+                    });
+        }
+        return amounts;
     }
 
     /** Cuts at quantiles, before each common value, and at both ends. The buckets beyond those are empty. */

@@ -29,6 +29,10 @@ public record SegmentRange(long first, int size) {
         return size == shuffle.segments();
     }
 
+    public boolean servesOnlyTheFirstPass(Shuffle shuffle) {
+        return !servesEveryPass(shuffle) && first + size <= shuffle.segments();
+    }
+
     private static long segmentAt(Shuffle shuffle, long rows, long pass, long rowInPass) {
         long number = Math.min(shuffle.segments() - 1, (long) ((double) rowInPass / rows * shuffle.segments()));
         return pass * shuffle.segments() + number;

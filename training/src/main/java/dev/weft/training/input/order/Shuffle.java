@@ -41,6 +41,11 @@ public record Shuffle(long seed, int segmentBits) {
         return Math.max(2 * rows, SINGLE_SEGMENT_BYTES_MAX / rowBytes(encoding));
     }
 
+    /** The most rows that a source of several segments has, if it is shuffled like this. */
+    public long rowsMax(Encoding encoding) {
+        return segments() * SEGMENT_BYTES_MAX / rowBytes(encoding);
+    }
+
     private static int rowBytes(Encoding encoding) {
         return Math.max(encoding.typicalExampleBytes(), ROW_BYTES_MIN);
     }

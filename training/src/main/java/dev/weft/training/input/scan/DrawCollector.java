@@ -32,10 +32,12 @@ final class DrawCollector implements ScanCollector {
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong rowsBefore = new AtomicLong();
     private final AtomicReference<Findings> findings = new AtomicReference<>(Findings.NONE);
+    private final KeyCounts keys;
     private volatile boolean weighs;
 
     DrawCollector(SourceScan.Draw draw, Shelves shelves) {
         this.draw = draw;
+        keys = KeyCounts.empty(draw.keyCounters());
         shuffle = draw.window().shuffle();
         window = draw.window().segments();
         drawn = shelves.open(Shelf.ROWS, window.size());
@@ -95,6 +97,7 @@ final class DrawCollector implements ScanCollector {
             if (rows.addAndGet(count) > draw.rowsMax()) {
                 return;
             }
+            reader.countKeys(page, usable, count, keys);
             long[] contents = RowHashes.ofEach(page);
             long before = 0;
             for (int index = 0; index < count; index++) {
@@ -130,6 +133,7 @@ final class DrawCollector implements ScanCollector {
                 drawn.bytesBySlot(),
                 hashes.bytesBySlot(),
                 findings.get(),
-                weighs));
+                weighs,
+                keys));
     }
 }

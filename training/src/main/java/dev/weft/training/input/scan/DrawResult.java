@@ -17,4 +17,5 @@ public record DrawResult(
         long[] segmentBytes,
         long[] hashBytes,
         Findings findings,
-        boolean weighs) {}
+        boolean weighs,
+        KeyCounts keys) {}

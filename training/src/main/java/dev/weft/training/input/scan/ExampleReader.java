@@ -8,6 +8,7 @@ import dev.weft.training.encoding.SourceColumn;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** Reads rows as training examples. It is not thread-safe. */
 public final class ExampleReader {
@@ -41,6 +42,19 @@ public final class ExampleReader {
 
     boolean weighs(RowPage rowPage, int row) {
         return examples.weighs(rowPage, row, label(rowPage, row));
+    }
+
+    /** Counts the keys of the first so many of some rows. */
+    void countKeys(RowPage rowPage, int[] rows, int count, KeyCounts counts) {
+        for (int input = 0; input < counts.counters().length; input++) {
+            if (counts.counts(input)) {
+                LongStream.Builder keys = LongStream.builder();
+                for (int index = 0; index < count; index++) {
+                    examples.keysOf(input, rowPage, rows[index], keys);
+                }
+                counts.add(input, keys.build().toArray());
+            }
+        }
     }
 
     void write(SourceScan.Payload payload, RowPage rowPage, int row, ByteSink out) {

@@ -16,9 +16,12 @@ import dev.weft.training.scoring.metrics.Metrics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** Writes rows in the {@link ExampleFormat} of an encoding. It is not thread-safe. */
 final class ExampleWriter {
+    private record KeyColumn(int position, KeyEncoder keys) {}
+
     private interface FieldWriter {
         void write(Cells cells, int row, ByteSink out);
     }
@@ -33,6 +36,7 @@ final class ExampleWriter {
     private final Optional<SampleWeights> weights;
     private final int[] positions;
     private final FieldWriter[] writers;
+    private final List<KeyColumn> embedded;
     private final List<CrossEncoder> crosses;
 
     ExampleWriter(Encoding encoding, List<SourceColumn> columns) {
@@ -44,9 +48,25 @@ final class ExampleWriter {
                 .mapToInt(feature -> SourceColumn.positionOf(feature.column(), columns))
                 .toArray();
         writers = encoding.features().stream().map(ExampleWriter::writer).toArray(FieldWriter[]::new);
+        embedded = encoding.embedded().stream()
+                .map(feature ->
+                        new KeyColumn(SourceColumn.positionOf(feature.column(), columns), new KeyEncoder(feature)))
+                .toList();
         crosses = encoding.crosses().stream()
                 .map(cross -> new CrossEncoder(encoding, cross, columns))
                 .toList();
+    }
+
+    /** Gives a row's keys of a sparse input. */
+    void keysOf(int input, RowPage page, int row, LongConsumer into) {
+        if (input >= embedded.size()) {
+            into.accept(KeyEncoder.keyOf(crosses.get(input - embedded.size()).id(page, row)));
+            return;
+        }
+        KeyColumn column = embedded.get(input);
+        for (int entry = column.keys.count(page.column(column.position), row) - 1; entry >= 0; entry--) {
+            into.accept(column.keys.key(entry));
+        }
     }
 
     /** Whether a row with a known label counts in a loss. */

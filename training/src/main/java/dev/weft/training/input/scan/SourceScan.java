@@ -90,9 +90,16 @@ public record SourceScan(String id, Task task) {
      * @param hashBuckets among how many buckets the hashes of all rows are kept, or 0 if they are not needed
      * @param rowsMax a node that sees more rows than this only counts the rest: the scan rested on a wrong estimate
      * @param counting whether it also counts the rows and values that do not fit the encoding
+     * @param keyCounters the sizes of its {@link KeyCounts}, or none if it counts no keys
      */
     public record Draw(
-            Encoding encoding, Payload payload, Window window, int hashBuckets, long rowsMax, boolean counting)
+            Encoding encoding,
+            Payload payload,
+            Window window,
+            int hashBuckets,
+            long rowsMax,
+            boolean counting,
+            List<Integer> keyCounters)
             implements Task {
         /** A draw counts as few rows up to one in this many. With a larger share, nearly every page has one of them. */
         private static final int FEW_IS_ONE_IN = 8;

@@ -131,8 +131,13 @@ public final class ClusterFeeds implements Feeds {
     }
 
     private Feed open(FeedSpec spec, SourceScan.Payload payload) {
-        return new SpooledFeed(store, spec, new SourceSampler(node, sourceEngine, sizes, spec, payload), () -> (int)
-                node.membership().alive().stream().filter(Member::takesWork).count());
+        return new SpooledFeed(
+                store,
+                spec,
+                new SourceSampler(node, store, sourceEngine, sizes, spec, payload),
+                () -> (int) node.membership().alive().stream()
+                        .filter(Member::takesWork)
+                        .count());
     }
 
     @Override

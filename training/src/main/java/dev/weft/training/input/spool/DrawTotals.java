@@ -4,6 +4,7 @@ import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.DrawResult;
 import dev.weft.training.input.scan.Findings;
+import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.SealedPiece;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
@@ -25,9 +26,11 @@ final class DrawTotals {
     private Tally repeats = Tally.NONE;
     private Findings findings = Findings.NONE;
     private boolean weighs;
+    private final KeyCounts keys;
 
     DrawTotals(SourceScan.Draw draw) {
         this.draw = draw;
+        keys = KeyCounts.empty(draw.keyCounters());
         window = draw.window();
         segmentBytes = new long[window.size()];
         hashBytes = new long[draw.hashBuckets()];
@@ -41,6 +44,7 @@ final class DrawTotals {
         rows += result.rows();
         findings = findings.plus(result.findings());
         weighs |= result.weighs();
+        keys.add(result.keys());
         rowsBefore += result.rowsBefore();
         rowsInside += result.rowsInside();
         addUp(segmentBytes, result.segmentBytes());
@@ -63,6 +67,10 @@ final class DrawTotals {
 
     Findings findings() {
         return findings;
+    }
+
+    KeyCounts keys() {
+        return keys;
     }
 
     boolean weighs() {

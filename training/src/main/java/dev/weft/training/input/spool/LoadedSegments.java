@@ -1,10 +1,15 @@
 package dev.weft.training.input.spool;
 
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import dev.weft.training.input.scan.KeyCounts;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +34,10 @@ final class LoadedSegments {
     private final Path scratch;
     private final Map<Key, Loaded> loaded = new HashMap<>();
 
+    /** Each lasts as long as some segment of its spool. */
+    private final Cache<SpoolIndex.Keys, KeyCounts> keyCounts =
+            CacheBuilder.newBuilder().weakValues().build();
+
     LoadedSegments(Store store, Path scratch) {
         this.store = store;
         this.scratch = scratch;
@@ -40,7 +49,8 @@ final class LoadedSegments {
         var fresh = new Loaded();
         Loaded entry = acquire(key, fresh);
         if (entry.equals(fresh)) {
-            var _ = entry.segment.completeAsync(() -> Segment.load(store, scratch, index, slot), Runnable::run);
+            var _ = entry.segment.completeAsync(
+                    () -> Segment.load(store, scratch, index, slot, keyCountsOf(index)), Runnable::run);
         }
         try {
             Segment segment = entry.segment.join();
@@ -52,6 +62,15 @@ final class LoadedSegments {
             Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
             throw e;
         }
+    }
+
+    private KeyCounts keyCountsOf(SpoolIndex index) {
+        return index.keys()
+                .map(keys -> keyCounts
+                        .asMap()
+                        .computeIfAbsent(
+                                keys, _ -> KeyCounts.from(keys.sizes(), ByteBuffer.wrap(store.readAll(keys.file())))))
+                .orElse(KeyCounts.empty(List.of()));
     }
 
     private synchronized Loaded acquire(Key key, Loaded ifAbsent) {

@@ -3,14 +3,15 @@ package dev.weft.training.input.spool;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.input.scan.ByteCursor;
 import dev.weft.training.input.scan.ExampleFormat;
+import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.SpoolRecords;
 
 /**
  * Hides the rare keys of one sparse input from most of the examples that training has seen before. The vector of such a key holds
  * little but the labels of its few rows, and a network that met it again with those rows would learn to trust it.
  *
- * <p>The keys are counted in the segment that is being read, so the counts are those of the job's own rows, and the same on every
- * node. Keys that share both their counters count as one, so very many keys are hidden less. See journal/bins-and-rare-keys.md.
+ * <p>The keys are counted in the segment that is being read, and if that has only a part of the source or too many keys, by the scan too. So the counts are
+ * those of the job's own rows, and the same on every node. Keys that share both their counters count as one, so very many keys are hidden less. See journal/bins-and-rare-keys.md.
  */
 final class RareKeys {
     private static final int COUNTERS_MAX = 1 << 19;
@@ -20,9 +21,13 @@ final class RareKeys {
     private final short[][] counters;
     private final int rareRows;
     private final int segments;
+    private final int input;
+    private final KeyCounts ofSource;
 
     /** @param rows the offset of a record for each of the segment's rows */
-    RareKeys(ExampleFormat format, int input, SpoolRecords records, int[] rows, int segments) {
+    RareKeys(ExampleFormat format, int input, SpoolRecords records, int[] rows, int segments, KeyCounts ofSource) {
+        this.input = input;
+        this.ofSource = ofSource;
         this.rareRows = format.rareRows(input);
         this.segments = segments;
         counters = new short[2]
@@ -46,10 +51,21 @@ final class RareKeys {
         return (int) (key >>> (half * Integer.SIZE)) & (counters[half].length - 1);
     }
 
+    private double rowsOf(long key, int inSegment) {
+        if (!ofSource.counts(input)) {
+            return inSegment;
+        }
+        int inSource = ofSource.of(input, key);
+        if (inSource == KeyCounts.MANY) {
+            return Math.max(inSource, (double) inSegment * segments);
+        }
+        return segments == 1 ? Math.min(inSource, inSegment) : inSource;
+    }
+
     /** @param draw see {@link ExampleFormat#draw} */
     boolean hides(long key, long draw) {
         int count = Math.min(counters[0][counterOf(key, 0)], counters[1][counterOf(key, 1)]);
-        double commonness = (double) count * segments / rareRows;
+        double commonness = rowsOf(key, count) / rareRows;
         return count < COUNT_MAX && RowHashes.chance(draw, key) * (1 + commonness * commonness) < 1;
     }
 }

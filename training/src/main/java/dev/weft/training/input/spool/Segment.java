@@ -6,6 +6,7 @@ import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.ExampleFormat;
+import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.SpoolPiece;
 import dev.weft.training.input.scan.SpoolRecords;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
@@ -42,17 +43,19 @@ final class Segment implements AutoCloseable {
     private final SpoolRecords records;
     private final Shuffle shuffle;
     private final int[] sorted;
+    private final KeyCounts keysOfSource;
     private final SequencedMap<Long, int[]> orders = new LinkedHashMap<>();
     private final Map<Integer, RareKeys> rareKeys = new ConcurrentHashMap<>();
 
-    private Segment(Runnable release, SpoolRecords records, Shuffle shuffle, int[] sorted) {
+    private Segment(Runnable release, SpoolRecords records, Shuffle shuffle, int[] sorted, KeyCounts keysOfSource) {
         this.release = release;
         this.records = records;
         this.shuffle = shuffle;
         this.sorted = sorted;
+        this.keysOfSource = keysOfSource;
     }
 
-    static Segment load(Store store, Path scratch, SpoolIndex index, int slot) {
+    static Segment load(Store store, Path scratch, SpoolIndex index, int slot, KeyCounts keysOfSource) {
         int bytes = Math.toIntExact(
                 index.pieces().stream().mapToLong(piece -> piece.bytes(slot)).sum());
         Arena arena = Arena.ofShared();
@@ -68,7 +71,7 @@ final class Segment implements AutoCloseable {
             FanOut.run(transfers(index.pieces(), slot), transfer -> fetch(store, transfer, memory));
             long expected = index.starts()[slot + 1] - index.starts()[slot];
             var records = new SpoolRecords(memory, bytes);
-            return new Segment(release, records, index.shuffle(), records.sortedByContent(expected));
+            return new Segment(release, records, index.shuffle(), records.sortedByContent(expected), keysOfSource);
         } catch (RuntimeException e) {
             release.run();
             throw e;
@@ -106,7 +109,7 @@ final class Segment implements AutoCloseable {
 
     /** The same records for another reader, who may be in another pass. */
     Segment sharedUntil(Runnable closed) {
-        return new Segment(closed, records, shuffle, sorted);
+        return new Segment(closed, records, shuffle, sorted, keysOfSource);
     }
 
     boolean isInMemory() {
@@ -132,7 +135,8 @@ final class Segment implements AutoCloseable {
     }
 
     RareKeys rareKeys(ExampleFormat format, int input) {
-        return rareKeys.computeIfAbsent(input, _ -> new RareKeys(format, input, records, sorted, shuffle.segments()));
+        return rareKeys.computeIfAbsent(
+                input, _ -> new RareKeys(format, input, records, sorted, shuffle.segments(), keysOfSource));
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.weft.training.input.spool;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
+import dev.weft.store.Store;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.SegmentRange;
@@ -10,6 +12,7 @@ import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.Dealing;
 import dev.weft.training.input.scan.DrawResult;
 import dev.weft.training.input.scan.Findings;
+import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SealedPiece;
 import dev.weft.training.input.scan.SourceEngine;
@@ -43,6 +46,7 @@ final class SourceSampler {
     private static final int BUCKETS_MAX = 2048;
 
     private final ClusterNode node;
+    private final Store store;
     private final SourceEngine sourceEngine;
     private final SourceSizes sizes;
     private final FeedSpec spec;
@@ -53,11 +57,18 @@ final class SourceSampler {
     private boolean rowsCounted;
     private boolean rowsAllDiffer;
     private long marginFactor = 1;
+    private Optional<KeyCounts> keys = Optional.empty();
     private volatile Optional<RowCounts> counts = Optional.empty();
 
     SourceSampler(
-            ClusterNode node, SourceEngine sourceEngine, SourceSizes sizes, FeedSpec spec, SourceScan.Payload payload) {
+            ClusterNode node,
+            Store store,
+            SourceEngine sourceEngine,
+            SourceSizes sizes,
+            FeedSpec spec,
+            SourceScan.Payload payload) {
         this.node = node;
+        this.store = store;
         this.sourceEngine = sourceEngine;
         this.sizes = sizes;
         this.spec = spec;
@@ -104,13 +115,17 @@ final class SourceSampler {
         if (!rowsCounted) {
             margin += (long) Math.min(GUESS_ERROR * to, Math.max(to - from, 1e5));
         }
+        var segments = SegmentRange.around(shuffle, rows, from, to, margin);
+        boolean countsKeys =
+                keys.isEmpty() && payload == SourceScan.Payload.EXAMPLE && !segments.servesOnlyTheFirstPass(shuffle);
         return new SourceScan.Draw(
                 spec.encoding(),
                 payload,
-                new Window(shuffle, SegmentRange.around(shuffle, rows, from, to, margin)),
+                new Window(shuffle, segments),
                 shuffle.singleSegment() || rowsAllDiffer ? 0 : buckets(rows, HASHES_IN_A_BUCKET),
                 Shuffle.rowsMaxAlike(rows, spec.encoding()),
-                counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE);
+                counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE,
+                countsKeys ? KeyCounts.sizesFor(spec.encoding(), shuffle) : List.of());
     }
 
     private static int buckets(long amount, int inEach) {
@@ -135,6 +150,9 @@ final class SourceSampler {
                 LOG.info("Sampling again: the source has %d rows, far from what was expected", rows);
                 return Optional.empty();
             }
+            if (draw.keyCounters().stream().anyMatch(size -> size > 0)) {
+                keys = Optional.of(totals.keys());
+            }
             var dealing = new Dealing(node, scan, draw.window());
             if (draw.hashBuckets() > 0) {
                 totals.correct(dealing.tally(rows, totals.hashBytes()));
@@ -146,14 +164,14 @@ final class SourceSampler {
                 return Optional.empty();
             }
             if (totals.repeats().touching() == 0) {
-                return Optional.of(index(draw, totals, scan.seal(totals.holders(), lease)));
+                return Optional.of(index(draw, totals, scan.seal(totals.holders(), lease), lease));
             }
             if (totals.repeats().strays() == 0) {
-                return Optional.of(index(draw, totals, dealing.deal(totals.segmentBytes(), lease)));
+                return Optional.of(index(draw, totals, dealing.deal(totals.segmentBytes(), lease), lease));
             }
             strays = dealing.storeStrays(lease);
         }
-        return Optional.of(index(draw, totals, gather(draw, totals, strays, gatheredBytesMax, lease)));
+        return Optional.of(index(draw, totals, gather(draw, totals, strays, gatheredBytesMax, lease), lease));
     }
 
     private Findings ofRowsLeftOut() {
@@ -186,7 +204,7 @@ final class SourceSampler {
         return pieces;
     }
 
-    private SpoolIndex index(SourceScan.Draw draw, DrawTotals totals, List<SealedPiece> pieces) {
+    private SpoolIndex index(SourceScan.Draw draw, DrawTotals totals, List<SealedPiece> pieces, Lease lease) {
         return new SpoolIndex(
                 SpoolIndex.FORMAT,
                 payload,
@@ -195,7 +213,11 @@ final class SourceSampler {
                 draw.window().segments(),
                 rows,
                 totals.starts(pieces),
-                pieces.stream().map(SealedPiece::piece).toList());
+                pieces.stream().map(SealedPiece::piece).toList(),
+                keys.map(counted -> new SpoolIndex.Keys(
+                        KeyCounts.sizesFor(spec.encoding(), shuffle()),
+                        store.write(lease, CopyPlacement.upTo(3), counted.toBytes())
+                                .ref())));
     }
 
     private void learnRows(long counted) {

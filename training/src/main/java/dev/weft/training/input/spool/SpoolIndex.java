@@ -12,6 +12,8 @@ import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Everything a node needs to read a spool.
@@ -27,8 +29,12 @@ record SpoolIndex(
         SegmentRange window,
         long rows,
         long[] starts,
-        List<SpoolPiece> pieces) {
-    static final int FORMAT = 3;
+        List<SpoolPiece> pieces,
+        Optional<Keys> keys) {
+    static final int FORMAT = 4;
+
+    /** The file of the whole source's {@link dev.weft.training.input.scan.KeyCounts}. */
+    record Keys(List<Integer> sizes, FileRef file) {}
 
     /**
      * A segment in one pass.
@@ -49,13 +55,16 @@ record SpoolIndex(
     }
 
     FileRef write(Store store, Lease lease) {
-        Manifest manifest = new Manifest(pieces.stream().map(SpoolPiece::file).toList(), Json.toBytes(this));
+        Manifest manifest = new Manifest(
+                Stream.concat(pieces.stream().map(SpoolPiece::file), keys.map(Keys::file).stream())
+                        .toList(),
+                Json.toBytes(this));
         return store.writeManifest(lease, CopyPlacement.upTo(3), manifest).ref();
     }
 
     /** The same rows, in batches of another size. */
     SpoolIndex inBatchesOf(int batchSize) {
-        return new SpoolIndex(format, payload, shape.ofSize(batchSize), shuffle, window, rows, starts, pieces);
+        return new SpoolIndex(format, payload, shape.ofSize(batchSize), shuffle, window, rows, starts, pieces, keys);
     }
 
     /** The size of one copy of the spool. */

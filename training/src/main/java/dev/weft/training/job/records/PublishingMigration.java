@@ -22,7 +22,7 @@ public final class PublishingMigration {
 
     private PublishingMigration() {}
 
-    /** In format 1, only a result's job tells that it was withheld. */
+    /** In format 1, only a result's job tells that it was withheld. Where that record is gone, as in a backup, it counts as withheld. */
     public static void noteNextWithheld(Transaction.Builder change) {
         for (Model model : Models.all(change.snapshot())) {
             Optional<Long> withheld = withheldByAJob(change.snapshot(), model);
@@ -42,8 +42,8 @@ public final class PublishingMigration {
                 .filter(version ->
                         version.endsJob() && version.number() > tags.published().orElse(-1L))
                 .filter(version -> Jobs.find(snapshot, version.job())
-                        .filter(Job::isMeantToPublish)
-                        .isPresent())
+                        .map(Job::isMeantToPublish)
+                        .orElse(version.job() != Version.NO_JOB && !version.isUntrained()))
                 .map(Version::number)
                 .findFirst();
     }

@@ -92,6 +92,8 @@ public final class ClassifierMetrics implements Metrics {
         int guess = Probabilities.areKnown(probabilities) ? Probabilities.likeliest(probabilities) : NO_GUESS;
         if (guess != NO_GUESS) {
             predictedWeights[guess].add(weight);
+            int claimed = actualWeights.length == 2 ? 1 : guess;
+            thresholds.add(probabilities[claimed], claimed == label, weight);
         }
         if (label == LabelEncoder.UNKNOWN_CLASS) {
             unknownLabels++;
@@ -105,8 +107,7 @@ public final class ClassifierMetrics implements Metrics {
         if (guess == NO_GUESS) {
             return;
         }
-        int claimed = actualWeights.length == 2 ? 1 : guess;
-        thresholds.add(probabilities[claimed], claimed == truth, weight);
+
         if (confusion.length > 0) {
             confusion[truth][guess]++;
         }

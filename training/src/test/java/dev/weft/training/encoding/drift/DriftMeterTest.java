@@ -2,6 +2,8 @@ package dev.weft.training.encoding.drift;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
@@ -122,7 +124,9 @@ final class DriftMeterTest {
     }
 
     private static Encoding withoutDistributions(Encoding encoding) {
-        String stored = Json.write(encoding).replaceAll(",\"distribution\":\\{[^}]*}", "");
+        JsonNode tree = Json.MAPPER.valueToTree(encoding);
+        tree.get("reports").forEach(report -> ((ObjectNode) report).remove("distribution"));
+        String stored = tree.toString();
         assertThat(stored).doesNotContain("distribution");
         return Json.read(stored, Encoding.class);
     }

@@ -8,7 +8,6 @@ import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -36,6 +35,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each race is played by making a transaction from one snapshot, and committing it after its rival. */
 final class JobsTest {
@@ -138,7 +139,6 @@ final class JobsTest {
     }
 
     @Test
-    @KnownBug(value = "batches-after-a-runs-last-kept-version-are-forgotten", failsWith = "the recipe of iteration 7")
     void aKeptVersionKeepsTheRecipeOfItsRunsLaterIterations() {
         RunId first = startJob();
         commit(first, -1, 0);
@@ -327,13 +327,17 @@ final class JobsTest {
         assertThat(nightWithNullLabels(40, 65)).isEmpty();
     }
 
-    @Test
-    void theMigrationFindsAWithheldResultByItsJob() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theMigrationFindsAWithheldResultByItsJob(boolean jobsAreKept) {
         nightWithNullLabels(10, 0);
         RunId bad = startJobToPublish();
         var result = new Version(20, Instant.EPOCH, "bits", 2, 4, Optional.empty(), bad.job(), file(120));
         apply(Jobs.commit(now(), bad, 10, result, LEASE, Optional.empty()));
         apply(Jobs.end(now(), bad, Optional.of("It failed"), Instant.EPOCH));
+        if (!jobsAreKept) {
+            forgetJobs();
+        }
         var ofFormat1 = new Tags(Tags.of(now(), MODEL).versions(), Optional.empty(), Set.of(), Set.of());
         apply(Transaction.on(now())
                 .put(now().scan("tags/").getFirst().key(), ofFormat1)

@@ -83,7 +83,7 @@ public final class TrainingBatchFunction extends TableFunction<TrainingBatchFunc
                     .orElseThrow(() -> model.options().id().isEmpty()
                             ? withoutId(model)
                             : ModelException.invalid(
-                                    "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten once neither their version nor a later one of their run is kept",
+                                    "Model '%s' has no batch %d: iterations count from 1, must be committed, and are forgotten once no version of their run is kept",
                                     model.name(), iteration));
             Encoding.Id id = recipe.model().encoding(store).id().orElseThrow(() -> withoutId(model));
             Permissions.require(

@@ -11,6 +11,7 @@ import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.ByteSink;
 import dev.weft.training.input.scan.ExampleFormat;
+import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
 import dev.weft.training.input.scan.SpoolRecords;
@@ -87,7 +88,8 @@ final class SpoolFuzzTest {
                     new SegmentRange(0, 2),
                     ROWS,
                     new long[] {0, ROWS, ROWS},
-                    List.of(piece));
+                    List.of(piece),
+                    Optional.empty());
             Matrix into = Matrix.zeros(1, SHAPE.examples().width());
             Fuzzer.of("spool indexes", List.of(Json.toBytes(sound)))
                     .refusingWith(List.of(RuntimeException.class))
@@ -97,7 +99,8 @@ final class SpoolFuzzTest {
                                 index.stretchAt(index.shape().start(index.firstIteration()));
                         // A reference to another file would only make the store look for it.
                         if (index.pieces().stream().map(SpoolPiece::file).allMatch(stored.file()::equals)) {
-                            try (Segment segment = Segment.load(stored.store(), directory, index, stretch.slot())) {
+                            try (Segment segment = Segment.load(
+                                    stored.store(), directory, index, stretch.slot(), KeyCounts.empty(List.of()))) {
                                 Arrays.stream(segment.order(stretch))
                                         .forEach(record -> copy(segment.records(), record, into));
                             }

@@ -11,6 +11,8 @@ import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.tensor.Fold;
+import dev.weft.tensor.Formula;
+import dev.weft.tensor.Quantization;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.PredictionTarget;
@@ -99,13 +101,8 @@ public final class Onnx {
             case Operator.Lookup(var _, int input, var slot, var _) ->
                 lookups.computeIfAbsent(slot, _ -> vectors.apply(slot).addTo(graph))
                         .apply(inputs.sparseInputs().get(input));
-            case Operator.Product product ->
-                graph.apply(
-                        "Gemm",
-                        Map.of("transA", product.transposeLeft() ? 1 : 0, "transB", product.transposeRight() ? 1 : 0),
-                        values.get(product.left()),
-                        values.get(product.right()));
-            case Operator.Apply apply -> elementwise(apply);
+            case Operator.Product product -> product(product);
+            case Operator.Apply apply -> roundedAsItsFormulaSays(apply, elementwise(apply));
             case Operator.Reduce reduce ->
                 reduce(reduce.fold(), reduce.over() == Operator.Axis.ROWS ? 0 : 1, values.get(reduce.input()));
             case Operator.Orthogonalize _ ->
@@ -113,6 +110,41 @@ public final class Onnx {
             case Operator.Columns columns -> columns(columns);
             case Operator.Transpose transpose -> graph.apply("Transpose", values.get(transpose.input()));
         };
+    }
+
+    /** The left operand of a product of integers has been rounded where it was made. */
+    private String product(Operator.Product product) {
+        String right = values.get(product.right());
+        boolean quantizes = product.summation().quantizes();
+        if (quantizes) {
+            String byColumn = product.transposeRight() ? right : graph.apply("Transpose", right);
+            right = new OnnxRounding(graph)
+                    .rows(
+                            byColumn,
+                            shapeOf(product.left()).cols(),
+                            product.summation().right(),
+                            false);
+        }
+        return graph.apply(
+                "Gemm",
+                Map.of(
+                        "transA",
+                        product.transposeLeft() ? 1 : 0,
+                        "transB",
+                        quantizes || product.transposeRight() ? 1 : 0),
+                values.get(product.left()),
+                right);
+    }
+
+    private String roundedAsItsFormulaSays(Operator.Apply apply, String value) {
+        return apply.formula() instanceof Formula.Unary last && last.function().quantization() != Quantization.NONE
+                ? new OnnxRounding(graph)
+                        .rows(
+                                value,
+                                apply.shape().cols(),
+                                last.function().quantization(),
+                                last.function() == Formula.UnaryFunction.INT8_RECTIFIED)
+                : value;
     }
 
     private String elementwise(Operator.Apply apply) {
@@ -159,7 +191,13 @@ public final class Onnx {
                     .map(name -> OnnxInputs.padded(name, classes.type()))
                     .toList();
             graph.output("prediction", graph.apply("Gather", graph.strings(names), likeliest), STRING, ROWS);
-            graph.output("probabilities", probabilities, FLOAT, ROWS, width);
+            int reserved = classes.reserved().size();
+            graph.output(
+                    "probabilities",
+                    reserved == 0 ? probabilities : graph.apply("Pad", probabilities, graph.longs(0, 0, 0, reserved)),
+                    FLOAT,
+                    ROWS,
+                    width + reserved);
         } else if (width == 1) {
             String column = graph.apply("Squeeze", result, graph.longs(1));
             if (encoding.target().orElse(null) instanceof PredictionTarget.Quantity quantity

@@ -51,7 +51,7 @@ final class OnnxFormulas {
             case SIGMOID -> graph.apply("Sigmoid", x);
             case TANH -> graph.apply("Tanh", x);
             case STEP -> graph.cast(isPositive(x), OnnxGraph.Type.FLOAT);
-            // An exported model computes in float32, whatever its precision.
+            // Scoring never rounds to bfloat16. Only a whole formula is rounded to integers, which takes its shape.
             case BFLOAT16, INT8_SIGNED, INT8_UNSIGNED, INT8_RECTIFIED -> x;
             case GELU -> graph.apply("Mul", x, normalCumulative(x));
             case GELU_SLOPE -> graph.apply("Add", normalCumulative(x), graph.apply("Mul", x, normalDensity(x)));
