@@ -6,9 +6,11 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.raft.CatalogPreview;
 import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.raft.RecoveryAnswer;
+import dev.weft.cluster.raft.Survivors;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.cluster.rpc.SocketRpc;
@@ -25,6 +27,13 @@ public final class CatalogRecovery {
 
     private CatalogRecovery() {}
 
+    /** @throws ClusterException if {@link #force} would refuse, because a running gateway does not show its log */
+    public static void checkSurvivors(List<Address> gateways, Secret secret, boolean encrypt) {
+        try (SocketRpc rpc = openLinks(secret, encrypt)) {
+            Survivors.among(gateways, rpc);
+        }
+    }
+
     /**
      * The catalog with which {@link #force} would go on, or nothing if no gateway waits. Each waiting gateway first settles
      * on the best catalog that it has, but none goes on.
@@ -32,7 +41,7 @@ public final class CatalogRecovery {
      * @throws ClusterException if that catalog cannot be fetched
      */
     public static Optional<Snapshot> preview(List<Address> gateways, Secret secret, boolean encrypt) {
-        try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator", encrypt), Address::raftPort)) {
+        try (SocketRpc rpc = openLinks(secret, encrypt)) {
             Map<Address, String> failures = new ConcurrentHashMap<>();
             tell(
                     gateways,
@@ -54,31 +63,42 @@ public final class CatalogRecovery {
      * @throws ClusterException if that changed nothing
      */
     public static List<String> force(List<Address> gateways, Secret secret, boolean encrypt) {
-        try (SocketRpc rpc = new SocketRpc(new Handshake(secret, "operator", encrypt), Address::raftPort)) {
-            Map<Address, String> failures = new ConcurrentHashMap<>();
-            Map<Address, String> obstacles = tell(
-                    gateways,
-                    failures,
-                    gateway -> rpc.call(Peer.at(gateway), RaftCatalog.PREPARE_RECOVERY, true, TIMEOUT));
-            Map<Address, RecoveryAnswer> answers =
-                    tell(gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.RECOVER, null, TIMEOUT));
-            boolean changed = answers.values().stream().anyMatch(RecoveryAnswer::changed);
-            if (changed) {
-                // Once one gateway goes on, another may follow it before its own call has arrived.
-                obstacles.forEach((gateway, obstacle) ->
-                        answers.replace(gateway, RecoveryAnswer.NOT_WAITING, RecoveryAnswer.goesOn(obstacle)));
-            }
-            List<String> lines = gateways.stream()
-                    .map(gateway -> answers.containsKey(gateway)
-                            ? gateway + " " + answers.get(gateway).description()
-                            : failures.get(gateway))
-                    .toList();
-            if (!changed) {
-                throw new ClusterException((answers.isEmpty() ? "No gateway was told. " : "Nothing was recovered. ")
-                        + String.join(". ", lines));
-            }
-            return lines;
+        try (SocketRpc rpc = openLinks(secret, encrypt)) {
+            return force(gateways, rpc);
         }
+    }
+
+    /** As {@link #force(List, Secret, boolean)}, over links to the gateways' own ports. */
+    public static List<String> force(List<Address> gateways, Rpc rpc) {
+        Survivors survivors = Survivors.among(gateways, rpc);
+        Map<Address, String> failures = new ConcurrentHashMap<>();
+        Map<Address, RecoveryAnswer> gaveWay = tell(
+                gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.GIVE_WAY, survivors, TIMEOUT));
+        Map<Address, String> obstacles = tell(
+                gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.PREPARE_RECOVERY, true, TIMEOUT));
+        Map<Address, RecoveryAnswer> answers = tell(
+                gateways, failures, gateway -> rpc.call(Peer.at(gateway), RaftCatalog.RECOVER, survivors, TIMEOUT));
+        gaveWay.forEach((gateway, answer) -> answers.replace(gateway, RecoveryAnswer.NOT_WAITING, answer));
+        boolean changed = answers.values().stream().anyMatch(RecoveryAnswer::changed);
+        if (changed) {
+            // Once one gateway goes on, another may follow it before its own call has arrived.
+            obstacles.forEach((gateway, obstacle) ->
+                    answers.replace(gateway, RecoveryAnswer.NOT_WAITING, RecoveryAnswer.goesOn(obstacle)));
+        }
+        List<String> lines = gateways.stream()
+                .map(gateway -> answers.containsKey(gateway)
+                        ? gateway + " " + answers.get(gateway).description()
+                        : failures.get(gateway))
+                .toList();
+        if (!changed) {
+            throw new ClusterException((answers.isEmpty() ? "No gateway was told. " : "Nothing was recovered. ")
+                    + String.join(". ", lines));
+        }
+        return lines;
+    }
+
+    private static SocketRpc openLinks(Secret secret, boolean encrypt) {
+        return new SocketRpc(new Handshake(secret, "operator", encrypt), Address::raftPort);
     }
 
     /** Calls, all at once, the gateways that have not failed yet. */

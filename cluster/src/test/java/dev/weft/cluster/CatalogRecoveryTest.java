@@ -81,7 +81,7 @@ final class CatalogRecoveryTest {
         cluster.stop(1);
         cluster.wipe(1);
         cluster.launch(1, 2);
-        cluster.recover();
+        cluster.recover(List.of(cluster.address(1), cluster.address(2)));
         cluster.put(1, "key", "newest");
 
         cluster.heal();

@@ -185,10 +185,15 @@ public final class TestCluster implements AutoCloseable {
      * @return what it printed when it changed something
      */
     List<String> recover() {
+        return recover(gateways);
+    }
+
+    /** @param reached the gateways that the operator is not cut off from */
+    List<String> recover(List<Address> reached) {
         List<String> lines = new ArrayList<>();
         await("a recovery", () -> {
             try {
-                lines.addAll(CatalogRecovery.force(gateways, SECRET, true));
+                lines.addAll(CatalogRecovery.force(reached, SECRET, true));
             } catch (ClusterException _) {
                 // No gateway was waiting, or too few answered.
             }

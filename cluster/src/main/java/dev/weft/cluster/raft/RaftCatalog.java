@@ -40,12 +40,15 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** The key of the cluster's id. */
     public static final String CLUSTER_KEY = "cluster/id";
 
-    /** The operator's two commands to a waiting gateway. All gateways get the first before any gets the second. */
+    /** The operator's three commands to a waiting gateway. All gateways get one before any gets the next. */
+    public static final Endpoint<Survivors, RecoveryAnswer> GIVE_WAY =
+            new Endpoint<>("raft.give-way", Survivors.class, RecoveryAnswer.class);
+
     public static final Endpoint<Boolean, String> PREPARE_RECOVERY =
             new Endpoint<>("raft.prepare-recovery", Boolean.class, String.class);
 
-    public static final Endpoint<Void, RecoveryAnswer> RECOVER =
-            new Endpoint<>("raft.recover", Void.class, RecoveryAnswer.class);
+    public static final Endpoint<Survivors, RecoveryAnswer> RECOVER =
+            new Endpoint<>("raft.recover", Survivors.class, RecoveryAnswer.class);
 
     private static final Endpoint<String, TransactionOutcome> SUBMIT =
             new Endpoint<>("raft.submit", String.class, TransactionOutcome.class);
@@ -64,6 +67,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final Address self;
     private final Rpc rpc;
     private final SnapshotPublisher publisher;
+    private final Founding founding;
     private final ReplicaSupervisor supervisor;
     private final GatewayClocks clocks;
     private final Leadership leadership;
@@ -89,8 +93,17 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.self = self;
         this.rpc = rpc;
         this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
+        this.founding = new Founding(() -> !clusterId.get().isEmpty()
+                || publisher.latest().get(CLUSTER_KEY).isPresent());
         this.supervisor = new ReplicaSupervisor(
-                directory, self, gateways, clusterId, rpc, new PanelCaller(workers, threads), publisher::offer);
+                directory,
+                self,
+                gateways,
+                clusterId,
+                founding,
+                rpc,
+                new PanelCaller(workers, threads),
+                publisher::offer);
         this.clocks = new GatewayClocks(self, InstantSource.system(), Clock.SYSTEM);
         this.leadership = new Leadership(supervisor, publisher::latest, clocks);
         this.summons = new Summons(supervisor, publisher::latest, workers, threads);
@@ -114,7 +127,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 supervisor::replica,
                 () -> supervisor.whyNotAnswering().or(supervisor::whyHeldUp).isPresent()
                         || Timeline.doubtIn(latest()).isPresent());
-        rpc.handle(RECOVER, _ -> supervisor.recover(Timeline.doubtIn(latest())));
+        rpc.handle(Survivors.ACCOUNT, _ -> supervisor.account());
+        rpc.handle(GIVE_WAY, supervisor::giveWay);
+        rpc.handle(RECOVER, survivors -> supervisor.recover(survivors, Timeline.doubtIn(latest())));
     }
 
     @Override
@@ -233,6 +248,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach. */
     public void hearWitnesses(Rpc workers) {
         workers.handle(Witness.TESTIFY, testimony -> {
+            founding.heard(testimony.address());
             summons.noticed(testimony.node(), testimony.address());
             Address leader = leadership.requireLeader();
             return leader.equals(self)

@@ -11,9 +11,9 @@ import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +28,11 @@ import java.util.function.BooleanSupplier;
 final class Rejoiner {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+    /** The operator's leave to go on without proof. It holds only in a step that hears every survivor. */
+    private record Permission(Survivors survivors, Deadline lapses) {}
+
     private final Replica replica;
+    private final Founding founding;
     private final Executor threads;
     private final Set<Address> known;
     private final WaitLogger waitLogger = new WaitLogger();
@@ -45,10 +49,11 @@ final class Rejoiner {
 
     private final Map<Panel.Seat, WitnessSeat.Answer> witnesses = new HashMap<>();
     private boolean witnessesHavePromised;
-    private volatile Deadline forcedUntil = Deadline.after(Duration.ZERO);
+    private volatile Optional<Permission> permission = Optional.empty();
     private volatile String reason = "it has only just started";
 
-    Rejoiner(Replica replica, List<Address> gateways, Executor threads) {
+    Rejoiner(Replica replica, List<Address> gateways, Founding founding, Executor threads) {
+        this.founding = founding;
         this.replica = replica;
         this.known = new HashSet<>(gateways);
         this.threads = threads;
@@ -58,18 +63,18 @@ final class Rejoiner {
      * Lets the replica go on without proof, as {@code weft recover} asks, if that is possible now. The permission is for
      * the situation that the operator saw, so it soon lapses, and one that could not be used is not kept at all.
      */
-    RecoveryAnswer force(String clusterId) {
+    RecoveryAnswer force(String clusterId, Survivors survivors) {
         Deadline deadline = Deadline.after(TIMEOUT.multipliedBy(3));
         while (!replica.isCaughtUp()) {
-            Optional<RecoveryAnswer> answer = step(clusterId, true);
+            Optional<RecoveryAnswer> answer = step(clusterId, Optional.of(survivors));
             if (answer.isPresent()) {
                 if (answer.get().changed()) {
-                    forcedUntil = Deadline.after(Duration.ofSeconds(15));
+                    permission = Optional.of(new Permission(survivors, Deadline.after(Duration.ofSeconds(15))));
                 }
                 return answer.get();
             }
             if (deadline.passed()) {
-                return RecoveryAnswer.refused("the other gateways keep restarting");
+                return RecoveryAnswer.refused(reason);
             }
             LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
         }
@@ -77,19 +82,15 @@ final class Rejoiner {
     }
 
     /** What this gateway says of itself, and then what all those say that answer, voters or not. */
-    List<ReplicaStatus> askEveryone(String clusterId, Set<Address> gateways) {
+    RollCall<ReplicaStatus> askEveryone(String clusterId, Set<Address> gateways) {
         ReplicaStatus self = replica.status(clusterId);
-        Set<Address> others = new HashSet<>(gateways);
-        others.addAll(self.voters());
-        others.remove(self.address());
-        List<ReplicaStatus> all = new ArrayList<>(List.of(self));
-        all.addAll(FanOut.gather(
-                others,
-                other -> ReplicaStatus.ask(other, replica.quorumCaller(), TIMEOUT),
-                _ -> false,
-                TIMEOUT,
-                threads));
-        return all;
+        Set<Address> everyone = new LinkedHashSet<>(List.of(self.address()));
+        everyone.addAll(gateways);
+        everyone.addAll(self.voters());
+        return RollCall.take(
+                everyone,
+                one -> one.equals(self.address()) ? self : ReplicaStatus.ask(one, replica.quorumCaller(), TIMEOUT),
+                threads);
     }
 
     String reason() {
@@ -97,11 +98,11 @@ final class Rejoiner {
     }
 
     void step(String clusterId) {
-        step(clusterId, !forcedUntil.passed());
+        step(clusterId, permission.filter(given -> !given.lapses.passed()).map(Permission::survivors));
     }
 
     /** Returns what came of the step. The result is empty if the answers allowed no decision. */
-    private Optional<RecoveryAnswer> step(String clusterId, boolean forced) {
+    private Optional<RecoveryAnswer> step(String clusterId, Optional<Survivors> forced) {
         stepping.lock();
         try {
             return askAndDecide(clusterId, forced);
@@ -110,7 +111,7 @@ final class Rejoiner {
         }
     }
 
-    private Optional<RecoveryAnswer> askAndDecide(String clusterId, boolean forced) {
+    private Optional<RecoveryAnswer> askAndDecide(String clusterId, Optional<Survivors> forced) {
         ReplicaStatus self = replica.status(clusterId);
         known.addAll(self.voters());
         known.remove(self.address());
@@ -123,6 +124,7 @@ final class Rejoiner {
                 TIMEOUT,
                 threads);
         if (!answersCount.getAsBoolean()) {
+            reason = "other gateways have just restarted";
             return Optional.empty();
         }
         boolean everyoneAnswered = answers.size() == known.size();
@@ -137,13 +139,28 @@ final class Rejoiner {
                     ? new Wait(absence + "; " + more)
                     : byWitnesses;
         }
-        Verdict verdict = unforced instanceof Bound || !forced ? unforced : RejoinRule.decide(self, answers, true);
+        Optional<String> unheard = forced.flatMap(survivors -> survivors.unheardBy(
+                self.address(), answers.stream().map(ReplicaStatus::address).toList()));
+        if (unforced instanceof Wait && unheard.isPresent()) {
+            reason = unheard.get();
+            return Optional.empty();
+        }
+        Verdict verdict =
+                unforced instanceof Bound || forced.isEmpty() ? unforced : RejoinRule.decide(self, answers, true);
         if (verdict instanceof Wait(String why)) {
             reason = why;
             waitLogger.waiting(
                     "This gateway neither votes nor answers, because %s. If that cannot be mended, see 'weft recover'"
                             .formatted(why));
             return Optional.of(RecoveryAnswer.refused(why));
+        }
+        // The only voter elects itself whatever its gate says, so its log is never empty for long.
+        boolean mayFound = ((Bound) verdict).last().equals(LogPosition.NONE) || replica.isOnlyVoter();
+        Optional<String> objection = mayFound ? founding.obstacle() : Optional.empty();
+        if (objection.isPresent()) {
+            reason = objection.get();
+            waitLogger.waiting("This gateway does not answer, because " + reason);
+            return objection.map(RecoveryAnswer::refused);
         }
         if (patient && !everyoneAnswered) {
             return Optional.empty();

@@ -61,6 +61,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final Address self;
     private final List<Address> gateways;
     private final Supplier<String> clusterId;
+    private final Founding founding;
     private final Rpc rpc;
     private final PanelCaller witnesses;
     private final Consumer<Snapshot> onSnapshot;
@@ -85,6 +86,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             Address self,
             List<Address> gateways,
             Supplier<String> clusterId,
+            Founding founding,
             Rpc rpc,
             PanelCaller witnesses,
             Consumer<Snapshot> onSnapshot) {
@@ -92,6 +94,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.self = self;
         this.gateways = gateways;
         this.clusterId = clusterId;
+        this.founding = founding;
         this.rpc = rpc;
         this.witnesses = witnesses;
         this.onSnapshot = onSnapshot;
@@ -152,8 +155,38 @@ final class ReplicaSupervisor implements AutoCloseable {
                 .orElseThrow(() -> new GatewayNotAnswering(whyNotAnswering().orElse("it has only just started")));
     }
 
+    /** What {@code weft recover} asks before it changes anything. */
+    Survivors.Account account() {
+        Opened now = require();
+        RollCall<ReplicaStatus> roll = now.rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways));
+        LogPosition confirmed = now.replica.machine().confirmed().max(now.replica.applied());
+        return new Survivors.Account(
+                self,
+                roll.answers().stream().map(ReplicaStatus::address).toList(),
+                roll.silences(),
+                now.replica
+                        .log()
+                        .entryAt(confirmed.index())
+                        .filter(entry -> entry.position().equals(confirmed))
+                        .orElse(EntryId.NONE),
+                whyHeldUp().isPresent());
+    }
+
+    /** Does what {@link Survivors#rejoinsWith} says, before any gateway is let past the witnesses. */
+    RecoveryAnswer giveWay(Survivors survivors) throws InterruptedException {
+        Replica replica = replica();
+        OptionalLong kept = survivors.rejoinsWith(
+                replica.log(), replica.log().lastKnownCommit(replica.term()), replica.isCaughtUp());
+        if (kept.isEmpty()) {
+            return RecoveryAnswer.NOT_WAITING;
+        }
+        replica.stopAsForgetful(kept.getAsLong());
+        awaitSuccessorOf(replica);
+        return RecoveryAnswer.goesOn("it lacked a confirmed change, which it takes from another gateway");
+    }
+
     /**
-     * The first half of {@code weft recover}: a gateway
+     * Readies a gateway for {@link #recover}. One
      * that has lost its leader in the midst of a {@link CatchUp} goes back to where that began. Of gateways that have moved,
      * one names the new voters ({@link MoveRule}).
      *
@@ -175,7 +208,10 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private void goBack(Replica replica) throws InterruptedException {
         boolean fragment = replica.holdsFragment();
-        if (!ReplicaStatus.shouldGoBack(require().rejoiner.askEveryone(clusterId.get(), Set.copyOf(gateways)))) {
+        if (!ReplicaStatus.shouldGoBack(require()
+                .rejoiner
+                .askEveryone(clusterId.get(), Set.copyOf(gateways))
+                .answers())) {
             return;
         }
         if (fragment) {
@@ -192,7 +228,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (named.size() == 1 || now.replica.voters().all().equals(named)) {
             return;
         }
-        List<ReplicaStatus> all = now.rejoiner.askEveryone(clusterId.get(), named);
+        List<ReplicaStatus> all =
+                now.rejoiner.askEveryone(clusterId.get(), named).answers();
         if (MoveRule.namesNewVoters(self, named, all)) {
             long term = all.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
             reopenAfter(now.replica, "the gateways have moved", () -> folder.beginLineage(gateways, term));
@@ -200,11 +237,11 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     /**
-     * The second half of {@code weft recover}.
+     * The last step of {@code weft recover}.
      *
      * @param doubt the one that stops the catalog, as far as this gateway knows
      */
-    RecoveryAnswer recover(Optional<Timeline.Doubt> doubt) throws InterruptedException {
+    RecoveryAnswer recover(Survivors survivors, Optional<Timeline.Doubt> doubt) throws InterruptedException {
         Opened now = require();
         Replica replica = now.replica;
         if (doubt.isPresent() && whyNotAnswering().isEmpty()) {
@@ -218,15 +255,16 @@ final class ReplicaSupervisor implements AutoCloseable {
         Set<Address> voters = replica.voters().all();
         if (gateways.size() > 1 && !voters.contains(self)) {
             Set<Address> named = Set.copyOf(gateways);
-            List<ReplicaStatus> all = now.rejoiner.askEveryone(clusterId.get(), named);
+            List<ReplicaStatus> all =
+                    now.rejoiner.askEveryone(clusterId.get(), named).answers();
             if (MoveRule.setsLogAside(all.getFirst(), named, all)) {
                 reopenAfter(replica, "the gateways have moved", folder::abandon);
-                require().rejoiner.force(clusterId.get());
+                require().rejoiner.force(clusterId.get(), survivors);
                 return RecoveryAnswer.goesOn("the cluster's gateways were at " + voters);
             }
         }
         if (gateways.size() > 1 || voters.size() > 1) {
-            return now.rejoiner.force(clusterId.get());
+            return now.rejoiner.force(clusterId.get(), survivors);
         }
         if (!voters.contains(self)) {
             now.rejoiner.step(clusterId.get());
@@ -237,7 +275,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         Optional<String> obstacle =
                 voters.contains(self) ? replica.doubt() : Optional.of("the cluster's gateway was at " + voters);
         if (obstacle.isEmpty()) {
-            return RecoveryAnswer.NOT_WAITING;
+            return founding.obstacle().map(RecoveryAnswer::refused).orElse(RecoveryAnswer.NOT_WAITING);
         }
         reopenAfter(replica, "an operator recovers its catalog", () -> folder.beginLineage(List.of(self), 0));
         return RecoveryAnswer.goesOn(obstacle.get());
@@ -265,6 +303,10 @@ final class ReplicaSupervisor implements AutoCloseable {
             changeDue = change;
             replica.stop(reason);
         }
+        awaitSuccessorOf(replica);
+    }
+
+    private void awaitSuccessorOf(Replica replica) throws InterruptedException {
         Deadline deadline = Deadline.after(REOPEN_TIMEOUT);
         while (opened.replica == replica) {
             if (deadline.passed()) {
@@ -364,7 +406,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         kept.ifPresent(promises -> replica.gate().resume(promises.term(), last));
         changeDue = FolderChange.NONE;
         failure = Optional.empty();
-        opened = new Opened(replica, new Rejoiner(replica, gateways, witnesses.threads()));
+        opened = new Opened(replica, new Rejoiner(replica, gateways, founding, witnesses.threads()));
     }
 
     /**

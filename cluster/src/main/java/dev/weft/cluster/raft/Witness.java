@@ -35,8 +35,8 @@ public final class Witness implements AutoCloseable {
     static final Endpoint<Void, String> SUMMON = new Endpoint<>("catalog.summon", Void.class, String.class);
 
     private static final Logger log = Logger.get(Witness.class);
-    private static final Duration PERIOD = Duration.ofMillis(500);
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    static final Duration PERIOD = Duration.ofMillis(500);
+    static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int FORMAT = 1;
 
     /** @param entry the last that the leader had applied, which shows up one that is resumed and goes on under the same mark */

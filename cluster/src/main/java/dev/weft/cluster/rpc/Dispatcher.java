@@ -53,7 +53,7 @@ public final class Dispatcher {
                 Failure failure = Json.read(response.json(), Failure.class);
                 throw new RemoteFailure(failure.types(), failure.message());
             }
-            default -> throw new Unreachable(peer, "it does not serve " + endpoint.name() + " yet", null);
+            default -> throw new Unreachable(peer, "it does not serve " + endpoint.name() + " yet", null, true);
         };
     }
 

@@ -24,6 +24,11 @@ public final class RemoteFailure extends RpcException {
         return new RemoteFailure(types, thrown.getMessage() == null ? thrown.toString() : thrown.getMessage());
     }
 
+    @Override
+    public boolean peerIsRunning() {
+        return true;
+    }
+
     /** Whether the handler threw this type or a subtype. */
     public boolean is(Class<? extends Throwable> type) {
         return types.contains(type.getName());

@@ -7,4 +7,7 @@ public abstract sealed class RpcException extends ClusterException permits Unrea
     RpcException(String message, Throwable cause) {
         super(message, cause);
     }
+
+    /** Whether a process has the peer's port open, even if it is starting or paused. False does not prove that none has. */
+    public abstract boolean peerIsRunning();
 }

@@ -13,6 +13,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -63,27 +64,38 @@ public final class SocketRpc implements Rpc, AutoCloseable {
         }
         RpcFrame frame = Dispatcher.request(endpoint, request);
         Deadline deadline = Deadline.after(timeout);
+        AtomicBoolean connected = new AtomicBoolean();
         try {
-            return Dispatcher.result(peer, endpoint, roundTrip(peer, frame, timeout));
+            return Dispatcher.result(peer, endpoint, roundTrip(peer, frame, timeout, connected));
         } catch (IOException e) {
             if (Thread.currentThread().isInterrupted()) {
                 throw new Unreachable(peer, "the call was interrupted", e);
             }
             pool.discard(peer);
             if (deadline.passed()) {
-                throw new Unreachable(peer, "no answer in " + timeout.toMillis() + " ms", new SocketTimeoutException());
+                throw new Unreachable(
+                        peer,
+                        "no answer in " + timeout.toMillis() + " ms",
+                        new SocketTimeoutException(),
+                        connected.get());
             }
-            throw new Unreachable(peer, e.getMessage() == null ? e.toString() : e.getMessage(), e);
+            throw new Unreachable(
+                    peer, e.getMessage() == null ? e.toString() : e.getMessage(), e, e instanceof Handshake.Refused);
         }
     }
 
-    private RpcFrame roundTrip(Peer peer, RpcFrame request, Duration timeout) throws IOException {
+    private RpcFrame roundTrip(Peer peer, RpcFrame request, Duration timeout, AtomicBoolean connected)
+            throws IOException {
         Optional<PeerConnection> pooled = pool.take(peer);
         SocketChannel channel = pooled.isPresent() ? pooled.get().socket() : SocketChannel.open();
         PeerConnection reusable = null;
         ChannelDeadline channelDeadline = ChannelDeadline.closing(channel, timeout);
         try {
-            PeerConnection peerConnection = pooled.isPresent() ? pooled.get() : connect(channel, peer);
+            if (pooled.isEmpty()) {
+                connect(channel, peer);
+            }
+            connected.set(true);
+            PeerConnection peerConnection = pooled.isPresent() ? pooled.get() : handshake.initiate(channel, peer.id());
             request.writeTo(peerConnection);
             RpcFrame response = RpcFrame.readFrom(peerConnection);
             reusable = peerConnection;
@@ -97,13 +109,12 @@ public final class SocketRpc implements Rpc, AutoCloseable {
         }
     }
 
-    private PeerConnection connect(SocketChannel channel, Peer peer) throws IOException {
+    private void connect(SocketChannel channel, Peer peer) throws IOException {
         InetSocketAddress address = peer.address().socket(portOf.applyAsInt(peer.address()));
         if (address.isUnresolved()) {
             throw new UnknownHostException("its name is unknown");
         }
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true).connect(address);
-        return handshake.initiate(channel, peer.id());
     }
 
     @Override

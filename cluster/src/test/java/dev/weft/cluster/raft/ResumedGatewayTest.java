@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.weft.cluster.CatalogRecovery;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.CatalogUnavailable;
@@ -173,8 +176,7 @@ final class ResumedGatewayTest {
         living = living.subList(0, takenForAlive);
         assertThat(read(only)).contains("'weft recover'");
 
-        nodes.get(only).call(Peer.at(only), RaftCatalog.PREPARE_RECOVERY, true, Duration.ZERO);
-        nodes.get(only).call(Peer.at(only), RaftCatalog.RECOVER, null, Duration.ZERO);
+        CatalogRecovery.force(List.of(only), nodes.get(only));
         assertThat(awaitRead(only)).isEqualTo("old");
         Uninterruptibles.sleepUninterruptibly(PanelKeeper.PERIOD.multipliedBy(5));
         assertThat(read(only)).isEqualTo("old");
@@ -263,6 +265,47 @@ final class ResumedGatewayTest {
         }
     }
 
+    @Test
+    void ofTwoBranchesARecoveryTakesTheConfirmedOne() {
+        recoverFromTwoBranches(true);
+    }
+
+    @Test
+    @KnownBug(value = "recovery-can-take-an-unconfirmed-branch", failsWith = "the confirmed change")
+    void aRecoveryTakesTheConfirmedBranchEvenIfItsHolderWasNeverTold() {
+        recoverFromTwoBranches(false);
+    }
+
+    /** The unconfirmed branch is the longer, and most gateways have it. The witnesses are lost. */
+    private void recoverFromTwoBranches(boolean holderWasTold) {
+        start(3);
+        AppendEntriesRequestProto heartbeat = awaitHeartbeat();
+        living.forEach(worker -> cutOff.add(worker.address()));
+        cutOff.add(second);
+        LogEntryProto forgotten = entryAfter(heartbeat);
+        long commit = holderWasTold ? forgotten.getIndex() : heartbeat.getLeaderCommit();
+        sendInTheLeadersName(
+                second, heartbeat.toBuilder().setLeaderCommit(commit).build(), forgotten);
+        RaftCatalog resumed = catalogs.get(leader);
+        FanOut.run(
+                List.of("a", "b", "c"),
+                key -> succeeds(() -> resumed.commit(
+                        Transaction.on(resumed.latest()).put(key, "value").build())));
+        cutOff.add(leader);
+        await("the lead to end", () -> !resumed.isLeader());
+        cutOff.removeAll(catalogs.keySet());
+
+        await("a recovery", () -> {
+            try {
+                return !CatalogRecovery.force(List.copyOf(catalogs.keySet()), nodes.get(leader))
+                        .isEmpty();
+            } catch (ClusterException _) {
+                return catalogs.values().stream().anyMatch(RaftCatalog::isLeader);
+            }
+        });
+        assertThat(awaitRead(third)).as("the confirmed change").isEqualTo("new");
+    }
+
     /** The worker has seen the same mark and revision as the gateway has now, but in the future that the gateway forgot. */
     @Test
     void theOnlyGatewayStopsWhenAWorkerHasSeenAnEntryThatItHasWrittenOver() {
@@ -291,12 +334,17 @@ final class ResumedGatewayTest {
         assertThat(read(only)).contains("has seen changes that the catalog lacks");
     }
 
-    /** Returns a heartbeat from after its last commit. */
     private AppendEntriesRequestProto freezeTheLeader() {
+        AppendEntriesRequestProto heartbeat = awaitHeartbeat();
+        cutOff.add(leader);
+        return heartbeat;
+    }
+
+    /** Returns one of the leader's, from after its last commit. */
+    private AppendEntriesRequestProto awaitHeartbeat() {
         catalogs.keySet().forEach(this::awaitRead);
         lastHeartbeats.clear();
         await("a heartbeat", () -> lastHeartbeats.containsKey(leader));
-        cutOff.add(leader);
         return lastHeartbeats.get(leader);
     }
 

@@ -56,6 +56,7 @@ public final class RecoverCommand implements Runnable {
                 .map(text -> Address.parse(text, Gateway.DEFAULT_PORT))
                 .toList();
         Secret secret = secretFile == null ? Secret.NONE : Secret.read(secretFile);
+        CatalogRecovery.checkSurvivors(addresses, secret, encrypt);
         if (warnOfMissingFiles(addresses, secret) && !yes && !operatorAgrees()) {
             throw new CommandException("nothing was recovered; to go on all the same, answer yes or give --yes");
         }
