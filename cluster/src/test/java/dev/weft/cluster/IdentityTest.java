@@ -77,17 +77,17 @@ final class IdentityTest {
         Files.deleteIfExists(spare);
 
         opensAsBefore();
-        assertThat(first).content().contains("\"format\":3");
+        assertThat(first).content().contains("\"format\":4");
     }
 
     @Test
     void aNewerFormatInEitherCopyIsNotTakenForDamage() throws IOException {
         for (Path copy : List.of(first, spare)) {
             String sound = Files.readString(copy);
-            Files.writeString(copy, "{\"format\":4,\"nodeId\":{}}");
+            Files.writeString(copy, "{\"format\":5,\"nodeId\":{}}");
 
-            assertThatThrownBy(() -> Identity.open(directory)).hasMessageContaining("it has format 4");
-            assertThat(copy).hasContent("{\"format\":4,\"nodeId\":{}}");
+            assertThatThrownBy(() -> Identity.open(directory)).hasMessageContaining("it has format 5");
+            assertThat(copy).hasContent("{\"format\":5,\"nodeId\":{}}");
             Files.writeString(copy, sound);
         }
     }

@@ -44,7 +44,7 @@ final class StartingTest {
 
         assertThat(node.exitCode()).isOne();
         assertThat(node.err())
-                .endsWith("it has format 9, and this release reads formats 1 to 3; nothing in it was changed\n");
+                .endsWith("it has format 9, and this release reads formats 1 to 4; nothing in it was changed\n");
         assertThat(identity).hasContent("{\"format\": 9}");
         assertThat(dir.resolve("node/logs/node.log"))
                 .content()
@@ -90,7 +90,7 @@ final class StartingTest {
         try (var gateway = new ServerSocket(ports.first() + 200, 8, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> greetAsVersion(9, gateway));
             assertThat(node("port = " + (ports.first() + 1)).err())
-                    .contains("it speaks protocol version 9, and this node 6");
+                    .contains("it speaks protocol version 9, and this node 7");
         }
     }
 
