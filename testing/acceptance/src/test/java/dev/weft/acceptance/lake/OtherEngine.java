@@ -55,10 +55,14 @@ final class OtherEngine implements AutoCloseable {
     synchronized List<String> tell(String line) throws IOException {
         process.outputWriter(UTF_8).append(line).append('\n').flush();
         List<String> printed = new ArrayList<>();
-        for (String answer; !"done".equals(answer = process.inputReader(UTF_8).readLine()); ) {
-            printed.add(Objects.requireNonNull(answer, () -> "The other engine has failed at: " + line));
+        while (true) {
+            String answer = Objects.requireNonNull(
+                    process.inputReader(UTF_8).readLine(), () -> "The other engine has failed at: " + line);
+            if (answer.equals("done")) {
+                return printed;
+            }
+            printed.add(answer);
         }
-        return printed;
     }
 
     /** Gives a name to a version on S3, in place of any table that has it. */

@@ -42,6 +42,20 @@ final class OtherEnginesTest {
                 .hasMessageContaining("differ only in case");
     }
 
+    @ParameterizedTest
+    @CsvSource({"orc, cased, w", "avro, cased, w", "orc, cased_fields, pair.w", "avro, cased_fields, pair.w"})
+    void norDoesItInTheOtherFormats(String format, String sample, String column) throws IOException {
+        lake.engine().tell("sample %s_%s %2$s %1$s".formatted(sample, format));
+
+        assertThat(lake.sql()
+                        .rows("SELECT %s, %s FROM served.main.%s_%s"
+                                .formatted(column.replace('w', 'v'), column, sample, format)))
+                .containsExactly(List.of(5, 700));
+        assertThat(lake.sql().rows("TABLE served.main.%s_%s".formatted(sample, format)))
+                .asString()
+                .contains("5", "700");
+    }
+
     @Test
     void theirEarlyTimesInOrcAreReadRightly() throws IOException {
         List<String> times = List.of(

@@ -16,7 +16,7 @@ import java.util.concurrent.Callable;
 /** Fails one of the requests that a statement or a command sends, and notes them all. */
 final class RequestFault implements FaultyRelay.Rule, AutoCloseable {
     enum Kind {
-        /** The answer is 503, until the client has given that request up and sends another. */
+        /** The answer is 503, until the client has given that request up and asks for another path. */
         OUTAGE,
         CUT_IN_HEADERS,
         CUT_IN_BODY,
@@ -84,10 +84,14 @@ final class RequestFault implements FaultyRelay.Rule, AutoCloseable {
         if (kind != Kind.OUTAGE || place < 0 || lines.size() <= place) {
             return lines.size() == place + 1;
         }
-        boolean isRepeated = line.equals(lines.get(place));
+        boolean isRepeated = pathIn(line).equals(pathIn(lines.get(place)));
         isOver |= !isRepeated && refusals >= attempts;
         refusals += isRepeated ? 1 : 0;
         return isRepeated && !isOver;
+    }
+
+    private static String pathIn(String line) {
+        return line.substring(line.indexOf(' '));
     }
 
     private synchronized void shorten(Path file) throws IOException {

@@ -32,6 +32,13 @@ public final class S3Server implements AutoCloseable {
                 jclouds.credential=none
                 jclouds.filesystem.basedir=%s
                 """.formatted(endpoint(), ACCESS_KEY, SECRET_KEY, bucket().getParent()));
+        // Without this the server logs megabytes a second.
+        Files.writeString(dir.resolve("logback.xml"), """
+                <configuration>
+                  <appender name="out" class="ch.qos.logback.core.ConsoleAppender"><encoder><pattern>%d %p %m%n</pattern></encoder></appender>
+                  <root level="warn"><appender-ref ref="out"/></root>
+                </configuration>
+                """);
         start();
     }
 
@@ -54,6 +61,7 @@ public final class S3Server implements AutoCloseable {
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin/java").toString(),
                         "-Xmx512m",
+                        "-Dlogback.configurationFile=" + dir.resolve("logback.xml"),
                         "-cp",
                         Distribution.sourceRoot().resolve("testing/acceptance/src/test/s3proxy/target/dependency")
                                 + "/*",

@@ -76,24 +76,30 @@ record SharedLake(
                     new FaultyRelay(engine.endpoint()),
                     cluster,
                     cluster.connect(0));
-            for (String kind : List.of("iceberg", "parquet")) {
-                lake.sql.execute(attachment(kind, kind, kind, lake.store.endpoint()));
+            for (String kind : List.of("iceberg", "parquet", "served")) {
+                lake.attach(kind, kind, lake.store, lake.service);
             }
-            lake.sql.execute("""
-                    CREATE CATALOG served USING iceberg WITH ("iceberg.catalog.type" = 'rest',
-                        "iceberg.rest-catalog.uri" = '%s'%s)
-                    """.formatted(lake.service.endpoint(), keys(lake.store.endpoint())));
-            // Only the service can tell its client how often to try, which that asks once.
-            String fewRetries = "\"overrides\":{\"rest.client.max-retries\":\"%d\"}".formatted(ATTEMPTS - 1);
-            lake.service.follow((_, server) -> server.call()
-                    .replace("\"overrides\":{}", fewRetries)
-                    .replaceFirst("(?i)\r\nContent-Length: \\d+", ""));
-            lake.sql.run("SHOW SCHEMAS FROM served");
-            lake.heal();
             return lake;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Attaches one of the three catalogs under a name, through these relays. */
+    void attach(String catalog, String kind, FaultyRelay toStore, FaultyRelay toService) {
+        if (!kind.equals("served")) {
+            on(catalog, attachment(catalog, kind, kind, toStore.endpoint()));
+            return;
+        }
+        // Only the service can tell its client how often to try, which that asks once.
+        String fewRetries = "\"overrides\":{\"rest.client.max-retries\":\"%d\"}".formatted(ATTEMPTS - 1);
+        toService.follow((_, server) ->
+                server.call().replace("\"overrides\":{}", fewRetries).replaceFirst("(?i)\r\nContent-Length: \\d+", ""));
+        String attachment = """
+                CREATE CATALOG # USING iceberg WITH ("iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = '%s'%s)
+                """.formatted(toService.endpoint(), keys(toStore.endpoint()));
+        on(catalog, attachment, "SHOW SCHEMAS FROM #");
+        toService.heal();
     }
 
     static String attachment(String catalog, String kind, String folder, String endpoint) {
@@ -119,9 +125,9 @@ record SharedLake(
     }
 
     /** Runs a command on backups, whose words are separated by spaces. */
-    Command weft(String words) {
+    Command weft(FaultyRelay toStore, String words) {
         String all = "%s --server=%s --s3-endpoint=%s --s3-region=us-east-1"
-                .formatted(words, cluster.server(0), store.endpoint());
+                .formatted(words, cluster.server(0), toStore.endpoint());
         return Distribution.weft(
                 List.of(all.split(" ", -1)),
                 Map.of(

@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -46,6 +47,12 @@ final class StoreFaultsTest {
     private static final AtomicInteger CASES = new AtomicInteger();
 
     private final SharedLake lake;
+
+    /** Each case has relays, a catalog and a session of its own, so that several can run at once. */
+    private final FaultyRelay store;
+
+    private final FaultyRelay service;
+    private final Sql session;
     private final String name = "case" + CASES.incrementAndGet();
 
     /** Makes one run from the same beginning as all others, and judges it. The first has no fault. */
@@ -60,8 +67,20 @@ final class StoreFaultsTest {
         }
     }
 
-    StoreFaultsTest(SharedLake lake) {
+    StoreFaultsTest(SharedLake lake) throws IOException {
         this.lake = lake;
+        store = new FaultyRelay(lake.s3().endpoint());
+        service = new FaultyRelay(lake.engine().endpoint());
+        session = lake.cluster().connect(0);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        try (store;
+                service;
+                session) {
+            session.execute("DROP CATALOG IF EXISTS " + name);
+        }
     }
 
     /** A table that is registered grows in its folder after a service has been given its first version, and the statement goes to the service. */
@@ -109,21 +128,21 @@ final class StoreFaultsTest {
                 catalog.equals("served") && served.isEmpty() ? lake.file("served/main/" + name) : lake.folderOf(table);
         Path saved = lake.save(folder);
         putBack(table, saved, folder, served);
-        String statement = pattern.replace("#", served.isPresent() ? "served.main." + name : table)
-                .replace("$", catalog + ".main")
+        String statement = pattern.replace("#", "$.@")
+                .replace("$", name + ".main")
                 .replace("@", name)
                 .replace(
                         "FIRST",
                         pattern.contains("FIRST")
                                 ? lake.snapshots(table).getFirst().toString()
                                 : "");
+        lake.attach(name, catalog.replace("registered", "served"), store, service);
         Optional<List<Object>> before = rowsOf(table);
         Map<String, Object> undisturbed = new HashMap<>();
 
         tryFaults(SharedLake.ATTEMPTS, always, (fault, description) -> {
             var result = new AtomicReference<Sql.Result>();
-            Throwable failure = under(
-                    fault, () -> catchThrowable(() -> result.set(lake.sql().run(statement))));
+            Throwable failure = under(fault, () -> catchThrowable(() -> result.set(session.run(statement))));
 
             Optional<List<Object>> rows = rowsOf(table);
             undisturbed.putIfAbsent("rows", rows);
@@ -175,7 +194,7 @@ final class StoreFaultsTest {
     private void putBack(String table, Path saved, Path folder, Optional<String> served)
             throws IOException, InterruptedException {
         if (served.isEmpty()) {
-            lake.sql().execute("DROP TABLE IF EXISTS " + table);
+            session.execute("DROP TABLE IF EXISTS " + table);
         }
         SharedLake.copy(saved, folder);
         if (served.isPresent()) {
@@ -207,15 +226,15 @@ final class StoreFaultsTest {
         Path folder = lake.file(target);
         for (int id : List.of(1, 2)) {
             lake.on(name, "DROP TABLE IF EXISTS #", "CREATE TABLE # AS SELECT %d id".formatted(id));
-            lake.weft("backup " + target).orThrow();
+            lake.weft(store, "backup " + target).orThrow();
         }
         lake.on(name, "INSERT INTO # VALUES 3");
         Path saved = lake.save(folder);
         List<String> kept = wholeBackupsIn(folder).subList(2 - keptOfTwo, 2);
 
         tryFaults(ATTEMPTS_OF_BACKUPS, always, (fault, description) -> {
-            Command command =
-                    under(fault, () -> lake.weft(pattern.replace("#", target).replace("@", name)));
+            Command command = under(
+                    fault, () -> lake.weft(store, pattern.replace("#", target).replace("@", name)));
 
             List<String> backups = wholeBackupsIn(folder);
             assertThat(backups).containsAll(kept);
@@ -231,7 +250,7 @@ final class StoreFaultsTest {
                     assertThat(command.out()).hasLineCount(left);
                 }
             }
-            lake.sql().execute("DROP TABLE IF EXISTS restored");
+            session.execute("DROP TABLE IF EXISTS restored");
             SharedLake.copy(saved, folder);
         });
         lake.on(name, "DROP TABLE #");
@@ -259,20 +278,26 @@ final class StoreFaultsTest {
 
     private <T> T under(RequestFault fault, Supplier<T> work) throws IOException {
         try (fault) {
-            lake.store().follow(fault);
-            lake.service().follow(fault);
+            store.follow(fault);
+            service.follow(fault);
             return work.get();
         } finally {
-            lake.heal();
+            store.heal();
+            service.heal();
         }
+    }
+
+    private List<String> runUndisturbed(Trial trial) throws Exception {
+        var none = new RequestFault(RequestFault.Kind.OUTAGE, -1, 0, lake.s3().bucket());
+        trial.run(none, NO_FAULT);
+        return none.lines();
     }
 
     /** @param always matches the faults that no sample leaves out */
     private void tryFaults(int attempts, String always, Trial trial) throws Exception {
-        var none = new RequestFault(
-                RequestFault.Kind.OUTAGE, -1, attempts, lake.s3().bucket());
-        trial.run(none, NO_FAULT);
-        List<String> lines = none.lines();
+        // A catalog's first write also probes its server, so the requests are those of a second run.
+        runUndisturbed(trial);
+        List<String> lines = runUndisturbed(trial);
         List<Planned> faults = IntStream.range(0, lines.size())
                 .boxed()
                 .flatMap(place -> Stream.of(RequestFault.Kind.values())

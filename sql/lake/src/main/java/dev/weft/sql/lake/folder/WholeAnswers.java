@@ -12,6 +12,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
@@ -32,6 +33,12 @@ public final class WholeAnswers implements ExecutionInterceptor {
                 throw brokenOff();
             }
             return body;
+        }
+        if (answer.isSuccessful()
+                && context.request() instanceof HeadObjectRequest
+                && !marksItsEnd(answer)
+                && answer.firstMatchingHeader("Connection").isEmpty()) {
+            throw brokenOff();
         }
         boolean isDocument = switch (context.httpRequest().method()) {
             case GET, POST -> true;

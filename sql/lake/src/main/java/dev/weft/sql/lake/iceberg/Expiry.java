@@ -60,6 +60,7 @@ record Expiry(TableMetadata before, TableMetadata after, FileIO io) {
     Map<String, String> lostReferences() {
         Map<String, String> lost = new TreeMap<>();
         after.previousFiles().reversed().stream()
+                .takeWhile(entry -> !before.previousFiles().contains(entry))
                 .map(TableMetadata.MetadataLogEntry::file)
                 .takeWhile(version -> !version.equals(before.metadataFileLocation()))
                 .forEach(version -> TableMetadataParser.read(io, version).refs().forEach((name, reference) -> {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
@@ -74,7 +75,7 @@ public final class SharedMounts {
 
     private static <T> T next(CompletionService<T> answers) {
         try {
-            return Futures.getUnchecked(answers.take());
+            return Objects.requireNonNull(Futures.getUnchecked(answers.take()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new TrinoException(StandardErrorCode.GENERIC_USER_ERROR, "The statement has ended", e);
@@ -85,7 +86,9 @@ public final class SharedMounts {
     private static boolean sees(Path file) throws IOException {
         Path folder = file.getParent();
         if (folder != null && !Files.exists(file) && sees(folder) && Files.isReadable(folder)) {
-            Files.newDirectoryStream(folder).close();
+            try (var _ = Files.newDirectoryStream(folder)) {
+                return Files.exists(file);
+            }
         }
         return Files.exists(file);
     }
