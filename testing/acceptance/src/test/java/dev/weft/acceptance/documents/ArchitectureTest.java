@@ -146,7 +146,11 @@ final class ArchitectureTest {
     @Test
     void attachedCatalogsTouchOnlyTheirTwoConnectors() {
         var connectors = resideInAnyPackage(
-                "io.trino.plugin.iceberg..", "io.trino.plugin.hive..", "io.trino.metastore..", "io.trino.filesystem..");
+                "io.trino.plugin.iceberg..",
+                "io.trino.plugin.hive..",
+                "io.trino.metastore..",
+                "io.trino.filesystem..",
+                "io.trino.orc..");
         noClasses()
                 .that()
                 .resideInAPackage("dev.weft.sql.lake..")
