@@ -36,7 +36,7 @@ the rest is in the suite, whose one short run of `weft faults` has none of the o
 | P92 | The fault `drain`; `DurabilityTest.aNewNodeTakesOverFromOneThatDrains`, `StoreSimulationTest` | |
 | P96 | The faults `recover` and `recover-behind`; `RecoveryTest`, `CatalogRecoveryTest` | |
 | P97 | `StartingTest`, `RunningClusterTest`, `IdentityTest` | |
-| P98 | The fault `clock-jump`; `TrainingSimulationTest`, whose clocks jump by up to a minute | No test in the suite moves a real process's clock |
+| P98 | The fault `clock-jump`; `TrainingSimulationTest`, whose clocks jump by up to a minute; `GatewayClocksTest`, `WrongClockTest` | The last is skipped without libfaketime |
 | P100 | `JudgeTest` | It counts ticks, up to the 4.5 s. Neither the 1 s nor the 4.5 s is timed on real processes |
 | P101 | `TroubledNodesTest`, `OperatorTest`, `UnattendedTest.aGatewayWithoutAMajorityIsAliveButNotReady` | Only a few of the metrics are compared with the truth |
 | P102 | `LoadTest`, `UploadsFuzzTest` | No node fails during these loads; `weft faults --chores` does that, with small CSV files |

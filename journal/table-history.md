@@ -29,3 +29,14 @@ Free space is known only from the last round of maintenance, and comes back seco
 ## Rights of a dropped table
 
 A role's name can be used again, and nothing tells the new role from the old. So a dropped table's grants stay among the other rights, where dropping a role takes them back. Ownership would have blocked the reuse of a user's name for a day, so it is checked when the table returns.
+
+## Room for dropped tables
+
+At first all dropped tables shared a 256th of the heap, and the oldest went beyond that. That [lost tables within seconds](bugs/later-drops-purge-dropped-tables.md).
+
+| Option | Why not |
+|---|---|
+| Purge the oldest of the user who has most | It still loses a table within its day |
+| Charge them to the ordinary quota | Dropping is the cure for a full catalog, and would no longer be |
+| Many tables in one file, with nothing in the catalog | Grants must follow dropped roles, and the collector remembers each file anyway |
+| **A small record each, the rest in files, and a quota of their own that refuses `CREATE TABLE`** | Chosen. Nothing is lost, and a drop always passes, even on full disks |

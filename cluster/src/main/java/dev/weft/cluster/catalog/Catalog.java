@@ -99,12 +99,17 @@ public interface Catalog {
         }
     }
 
+    /** The catalog's time of day, without any call. On a gateway that is the median of all gateways' clocks, and elsewhere the node's own. */
+    default Instant now() {
+        return Instant.now();
+    }
+
     /**
-     * Returns the catalog's time of day, once every change that was given a {@link CommitDate} up to the moment is decided.
+     * Returns the leader's {@link #now}, once every change that was given a {@link CommitDate} up to the moment is decided.
      * So if the moment has passed, a snapshot that is taken after this call holds all that will ever be dated by then.
      */
     default Instant settleUpTo(Instant moment) {
-        return Instant.now();
+        return now();
     }
 
     /**

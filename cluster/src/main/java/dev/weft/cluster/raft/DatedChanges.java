@@ -6,7 +6,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.CommitDate;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -14,8 +14,10 @@ import java.util.concurrent.TimeoutException;
 
 /** Gives transactions their {@link CommitDate} on the leader, and knows which of them are still on their way through the log. */
 final class DatedChanges {
+    private record Change(Instant date, CompletableFuture<?> decided) {}
+
     private final InstantSource clock;
-    private final Map<CompletableFuture<?>, Instant> undecided = new ConcurrentHashMap<>();
+    private final Set<Change> undecided = ConcurrentHashMap.newKeySet();
 
     DatedChanges(InstantSource clock) {
         this.clock = clock;
@@ -30,9 +32,9 @@ final class DatedChanges {
     /** Returns a time at or after which all later transactions are dated, once those dated up to the moment are decided. */
     Instant settleUpTo(Instant moment, Deadline deadline) throws InterruptedException {
         Instant now = now();
-        CompletableFuture<?>[] awaited = undecided.entrySet().stream()
-                .filter(change -> !change.getValue().isAfter(moment))
-                .map(Map.Entry::getKey)
+        CompletableFuture<?>[] awaited = undecided.stream()
+                .filter(change -> !change.date.isAfter(moment))
+                .map(Change::decided)
                 .toArray(CompletableFuture<?>[]::new);
         try {
             CompletableFuture.allOf(awaited).get(deadline.remaining().toNanos(), NANOSECONDS);
@@ -43,10 +45,10 @@ final class DatedChanges {
     }
 
     private synchronized Instant begin(CompletableFuture<?> decided) {
-        Instant date = now();
-        undecided.put(decided, date);
-        var _ = decided.whenComplete((_, _) -> undecided.remove(decided));
-        return date;
+        var change = new Change(now(), decided);
+        undecided.add(change);
+        var _ = decided.whenComplete((_, _) -> undecided.remove(change));
+        return change.date;
     }
 
     private synchronized Instant now() {

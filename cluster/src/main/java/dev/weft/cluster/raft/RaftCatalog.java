@@ -208,6 +208,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
+    public Instant now() {
+        return clocks.instant();
+    }
+
+    @Override
     public Instant settleUpTo(Instant moment) {
         return CatalogRetries.repeat(deadline -> {
             Address leader = leadership.requireLeader();

@@ -5,6 +5,8 @@ import java.nio.channels.ByteChannel;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.PKIXBuilderParameters;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -31,7 +33,11 @@ final class LinkTls {
             KeyStore trusted = emptyStore();
             trusted.setCertificateEntry("cluster", authority.authorityCertificate());
             TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-            trustManagers.init(trusted);
+            var trust = new PKIXBuilderParameters(trusted, null);
+            trust.setRevocationEnabled(false);
+            // All certificates have the same dates, and a node whose clock was reset must still be able to join.
+            trust.setDate(own.certificate().getNotBefore());
+            trustManagers.init(new CertPathTrustManagerParameters(trust));
 
             context = SSLContext.getInstance(PROTOCOL);
             context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);

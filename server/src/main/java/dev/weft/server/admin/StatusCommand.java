@@ -70,6 +70,7 @@ public final class StatusCommand implements Callable<Integer> {
             Copies copies = Copies.of(statement.executeQuery("SELECT * FROM weft.system.copy_groups"));
             boolean healthy = printNodes(
                     copies, statement.executeQuery("SELECT * FROM weft.system.nodes ORDER BY NOT gateway, address"));
+            printGivenUp(statement.executeQuery("SELECT * FROM weft.system.given_up_history"));
             boolean progressing = printJobs(
                     statement.executeQuery("SELECT * FROM weft.system.jobs WHERE ended_at IS NULL ORDER BY model"));
             return healthy && progressing;
@@ -129,6 +130,14 @@ public final class StatusCommand implements Callable<Integer> {
                 : Optional.of(
                         "Warning: %d machines name no rack, so all copies of a file may lie in one. Stop all nodes, then start each with its --rack: one that is alone in a rack gets a copy of everything."
                                 .formatted(unnamed));
+    }
+
+    private void printGivenUp(ResultSet history) throws SQLException {
+        while (history.next()) {
+            out.printf(
+                    "For want of room, %d dropped tables and %d earlier versions went before their time, the last at %s. The leader's log names them.%n",
+                    history.getLong("dropped_tables"), history.getLong("versions"), history.getString("last_at"));
+        }
     }
 
     private boolean printJobs(ResultSet jobs) throws SQLException {

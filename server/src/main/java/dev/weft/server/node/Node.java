@@ -133,7 +133,7 @@ final class Node implements AutoCloseable {
         own(SteadyHeap.start());
         if (cluster.self().gateway()) {
             own(AgeKeeper.start(cluster.catalog(), cluster.clock(), retention));
-            own(HistoryKeeper.start(cluster.catalog(), store, retention));
+            own(HistoryKeeper.start(cluster, store, retention));
             own(new CronRunner(cluster, training, CatalogQuota::checked));
         }
         monitor.serving(

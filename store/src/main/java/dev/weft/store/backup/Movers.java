@@ -256,7 +256,7 @@ public final class Movers {
 
     /** The time of day on which the gateways agree. */
     public Instant catalogTime() {
-        return cluster.catalog().settleUpTo(Instant.EPOCH);
+        return cluster.catalog().now();
     }
 
     private static Outcome stopped(Batch batch, Outcome soFar, Trouble trouble, String message) {

@@ -57,17 +57,17 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
 
     private final Disk disk;
     private final Duration retention;
-    private final InstantSource wallClock;
+    private final InstantSource time;
     private final DiskRoom room;
     private final Registration yielding;
     private final NavigableMap<Long, Batch> batches = new TreeMap<>();
     private volatile long bytes;
 
-    /** @param wallClock outlasts a restart. If it jumps, copies are only kept for a longer or a shorter time */
-    public KeptCopies(Disk disk, Duration retention, InstantSource wallClock) throws IOException {
+    /** @param time outlasts a restart, and must not jump ahead */
+    public KeptCopies(Disk disk, Duration retention, InstantSource time) throws IOException {
         this.disk = disk;
         this.retention = retention;
-        this.wallClock = wallClock;
+        this.time = time;
         try (Stream<String> folders = disk.list(FOLDER)) {
             for (String folder : folders.toList()) {
                 Long closesAt = Longs.tryParse(folder);
@@ -274,7 +274,7 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
     }
 
     private long now() {
-        return wallClock.instant().getEpochSecond();
+        return time.instant().getEpochSecond();
     }
 
     private static long bytesOnDisk(FileRef file) {

@@ -1,5 +1,6 @@
 package dev.weft.store.node;
 
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.store.disk.DirectoryDisk;
@@ -7,7 +8,7 @@ import dev.weft.store.disk.KeptCopies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 
 /**
  * The {@code store/} under a node's directory. It is opened before the node joins its cluster, because two things cannot
@@ -23,8 +24,9 @@ public final class StoreFolder implements AutoCloseable {
     /** @param retention how long to keep the copies that are no longer needed, while there is room */
     public static StoreFolder open(Path nodeDirectory, Duration retention) {
         Path directory = in(nodeDirectory);
+        var time = new RunningTime(nodeDirectory.resolve("running-time"), Clock.SYSTEM, Instant.now());
         try {
-            return new StoreFolder(new KeptCopies(new DirectoryDisk(directory), retention, InstantSource.system()));
+            return new StoreFolder(new KeptCopies(new DirectoryDisk(directory), retention, time));
         } catch (IOException e) {
             throw new ClusterException("Cannot keep files in " + directory + ": " + e.getMessage(), e);
         }

@@ -307,7 +307,7 @@ public final class Faults implements Callable<Integer> {
                     "Nodes on loopback ask for no password, so --guarded needs root, nftables and xfsprogs");
         }
         var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory, threads, history);
-        try (var rig = new Rig(blueprint, folder, possible.contains(Kind.CLOCK_JUMP))) {
+        try (var rig = new Rig(blueprint, folder, possible.stream().anyMatch(Kind::setsClocks))) {
             rig.start(nodes - addedNodes);
             List<URI> urls = IntStream.range(0, gateways).mapToObj(rig::url).toList();
             Workload workload = start(gateways(urls, guarded ? rig.secret() : null, folder), nodes, folder, recorder);

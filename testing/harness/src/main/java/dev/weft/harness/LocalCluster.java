@@ -172,11 +172,17 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void localStart(String... more) {
+        localStart(Map.of(), more);
+    }
+
+    void localStart(Map<String, String> variables, String... more) {
         List<String> words = new ArrayList<>(List.of("local", "start", "--dir", dir.toString()));
         words.addAll(List.of("--nodes=" + size, "--gateways=" + gateways, "--port=" + port()));
         words.addAll(options);
         words.addAll(List.of(more));
-        Distribution.run(launcher, words, environment).orThrow();
+        Map<String, String> all = new HashMap<>(environment);
+        all.putAll(variables);
+        Distribution.run(launcher, words, all).orThrow();
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** One process of a {@link LocalCluster} and its folder, and what can befall them. */
@@ -76,7 +77,12 @@ public final class LocalNode {
 
     /** Starts the process if it is down, without waiting for it to serve: see {@link LocalCluster#awaitHealthy}. */
     public void start() {
-        cluster.localStart("--only", String.valueOf(index), "--no-wait");
+        start(Map.of());
+    }
+
+    /** Starts it with further variables in its environment. */
+    public void start(Map<String, String> variables) {
+        cluster.localStart(variables, "--only", String.valueOf(index), "--no-wait");
     }
 
     /** Kills the process if it is up, starts it, and waits for the cluster to be healthy. */

@@ -14,7 +14,6 @@ import dev.weft.training.job.records.TrainingSchedule;
 import dev.weft.training.model.ModelRef;
 import io.airlift.log.Logger;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,7 +68,7 @@ public final class CronRunner implements AutoCloseable {
             }
         });
         for (TrainingSchedule schedule : all) {
-            if (!Instant.now().isBefore(schedule.due())) {
+            if (!cluster.catalog().now().isBefore(schedule.due())) {
                 firingByModel.computeIfAbsent(schedule.model(), _ -> new Firing(schedule).start());
             }
         }
@@ -112,7 +111,7 @@ public final class CronRunner implements AutoCloseable {
         /** Returns whether the time has been dealt with. */
         private boolean tryToFire() throws InterruptedException {
             Optional<String> refusal = Optional.of("Its interval was over before the cluster could start it");
-            Optional<TrainRequest> order = schedule.orderAt(Instant.now());
+            Optional<TrainRequest> order = schedule.orderAt(cluster.catalog().now());
             if (!schedule.standsIn(cluster.catalog().latest())) {
                 return true;
             }
@@ -122,7 +121,8 @@ public final class CronRunner implements AutoCloseable {
                     trainingService.submit(
                             ModelRef.toAnyNamed(schedule.model()),
                             order.get(),
-                            transaction -> quota.apply(schedule.started(transaction, Instant.now())));
+                            transaction -> quota.apply(schedule.started(
+                                    transaction, cluster.catalog().now())));
                     LOG.info("Model '%s' starts its run of %s", schedule.model(), schedule.due());
                     return true;
                 }
@@ -148,7 +148,9 @@ public final class CronRunner implements AutoCloseable {
         }
 
         private void skip(String reason) {
-            cluster.catalog().update(snapshot -> schedule.skipped(snapshot, reason, Instant.now()));
+            cluster.catalog()
+                    .update(snapshot ->
+                            schedule.skipped(snapshot, reason, cluster.catalog().now()));
             LOG.warn("Model '%s' skips its run of %s: %s", schedule.model(), schedule.due(), reason);
         }
 

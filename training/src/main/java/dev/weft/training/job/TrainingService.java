@@ -42,6 +42,7 @@ import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -295,6 +296,11 @@ public final class TrainingService implements AutoCloseable {
     /** Whether this node has a part in a running job. */
     public boolean isComputing() {
         return agents.filter(Agents::isBusy).isPresent();
+    }
+
+    /** The catalog's time of day, by which jobs are timed. */
+    public Instant now() {
+        return cluster.catalog().now();
     }
 
     public ClusterPlanner layouts() {

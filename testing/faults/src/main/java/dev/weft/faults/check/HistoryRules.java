@@ -5,6 +5,7 @@ import static dev.weft.faults.check.History.number;
 import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Effect;
 import dev.weft.faults.record.Event.Call;
+import dev.weft.faults.record.Event.Fault;
 import dev.weft.faults.record.Rows;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +19,9 @@ final class HistoryRules {
     /** How far the recorder's clock may be from the nodes'. */
     private static final long SKEW_MILLIS = 100;
 
+    /** How long the gateways may take to notice that a clock has been set. */
+    private static final long NOTICE_MILLIS = 3000;
+
     private HistoryRules() {}
 
     static void holds(History history, Consumer<String> violation) {
@@ -30,7 +34,7 @@ final class HistoryRules {
                 violation.accept(read.describe() + " was told: " + read.error());
             }
         }
-        boolean clocksAgree = history.faults().stream().noneMatch(fault -> fault.effect() == Effect.WRONG_TIME);
+        boolean timeIsRight = mostClocksStayRight(history);
         List<Call> appends = history.sent(Ask.APPEND);
         List<Call> deletes = history.sent(Ask.DELETE);
         for (Call read : history.answers(Ask.PAST)) {
@@ -38,10 +42,27 @@ final class HistoryRules {
                     .filter(row -> !row.subList(1, row.size())
                             .equals(Collections.nCopies(3, String.valueOf(Rows.inBatch(number(row, 0))))))
                     .forEach(row -> violation.accept(read.describe() + " has a batch that is not whole: " + row));
-            if (clocksAgree) {
+            if (timeIsRight) {
                 showsItsMoment(read, appends, deletes, violation);
             }
         }
+    }
+
+    /** The catalog goes by the median of the gateways' clocks. */
+    private static boolean mostClocksStayRight(History history) {
+        List<String> gateways = history.setup().gateways();
+        List<Fault> wrong = history.faults().stream()
+                .filter(fault -> fault.effect() == Effect.WRONG_TIME)
+                .toList();
+        return wrong.stream()
+                .allMatch(fault -> 2
+                                * wrong.stream()
+                                        .filter(other -> other.overlaps(fault.start() - NOTICE_MILLIS, fault.start()))
+                                        .flatMap(other -> other.nodes().stream())
+                                        .filter(gateways::contains)
+                                        .distinct()
+                                        .count()
+                        < gateways.size());
     }
 
     private static void showsItsMoment(Call read, List<Call> appends, List<Call> deletes, Consumer<String> violation) {

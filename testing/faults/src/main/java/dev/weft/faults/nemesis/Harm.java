@@ -13,6 +13,8 @@ enum Harm {
     PAUSE(Effect.PAUSED, false),
     SLOW(Effect.DEGRADED, false),
     SET_CLOCK(Effect.WRONG_TIME, false),
+    /** The node is restarted with a wrong clock, which is later set right while it runs. */
+    START_WITH_WRONG_CLOCK(Effect.WRONG_TIME, false),
     WIPE(Effect.ERASED, false),
     OLD_DISK(Effect.ERASED, false),
     /** The node comes up on an empty disk, as if its own were not mounted, and later on its own again. */

@@ -1,5 +1,6 @@
 package dev.weft.faults.nemesis;
 
+import dev.weft.faults.record.Effect;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -56,7 +57,8 @@ public enum Kind {
     SICK_SYNCS(Harm.SLOW_SYNCS, Victims.ANY, 20, 40, 2),
     SICK_PAUSES(Harm.STUTTER, Victims.ANY, 20, 40, 2),
     SICK_LINK(Harm.THROTTLE, Victims.ANY, 20, 40, 2),
-    ANNOUNCED_RESTART(Harm.RESTART_ANNOUNCED, Victims.ANY, 0, 5, 4);
+    ANNOUNCED_RESTART(Harm.RESTART_ANNOUNCED, Victims.ANY, 0, 5, 4),
+    WRONG_CLOCK_AT_START(Harm.START_WITH_WRONG_CLOCK, Victims.GATEWAY, 20, 30, 4);
 
     final Harm harm;
     final Victims victims;
@@ -81,6 +83,10 @@ public enum Kind {
                 .takeWhile(kind -> kind != CLOCK_JUMP)
                 .filter(kind -> kind.harm != Harm.FAIL_SYNCS && kind.harm != Harm.DELAY_SYNCS)
                 .toList();
+    }
+
+    public boolean setsClocks() {
+        return harm.effect == Effect.WRONG_TIME;
     }
 
     public boolean needsSandbox() {

@@ -149,12 +149,8 @@ final class Strike {
                 hold(() -> {});
                 Node.resume(victims);
             }
-            case SET_CLOCK -> {
-                long seconds = JUMP_SECONDS.get(random.nextInt(JUMP_SECONDS.size()));
-                victims.forEach(node -> node.clock().setOffset(seconds));
-                hold(() -> {});
-                victims.forEach(node -> node.clock().setOffset(0));
-            }
+            case SET_CLOCK -> withWrongClock(() -> {});
+            case START_WITH_WRONG_CLOCK -> withWrongClock(this::restart);
             case SLOW ->
                 hold(() -> {
                     Node.pause(victims);
@@ -346,6 +342,23 @@ final class Strike {
             outward.run();
             inward.run();
         };
+    }
+
+    private void withWrongClock(Runnable first) {
+        long start = recorder.now();
+        long seconds = JUMP_SECONDS.get(random.nextInt(JUMP_SECONDS.size()));
+        victims.forEach(node -> node.clock().setOffset(seconds));
+        first.run();
+        holdFrom(start, () -> {});
+        victims.forEach(node -> node.clock().setOffset(0));
+    }
+
+    private void restart() {
+        Node.kill(victims);
+        long now = recorder.now();
+        recorder.add(new Fault(
+                kind.toString(), Effect.DOWN, victims.stream().map(Node::name).toList(), now, now, storm));
+        victims.forEach(Node::start);
     }
 
     private void holdUntilHealed(Runnable heal) {

@@ -84,7 +84,7 @@ final class Driver implements AutoCloseable {
         // The wall clock is consulted this once, so its later jumps do not matter.
         long deadline = job.terms()
                 .deadline()
-                .map(at -> now() + Duration.between(Instant.now(), at).toMillis())
+                .map(at -> now() + Duration.between(cluster.catalog().now(), at).toMillis())
                 .orElse(JobGoal.NONE);
         this.goal = new JobGoal(
                 job.terms().target().orElse(JobGoal.NONE),
@@ -114,7 +114,8 @@ final class Driver implements AutoCloseable {
                 .map(Version::committedAt)
                 .filter(job.terms().startedAt()::isBefore)
                 .orElse(job.terms().startedAt());
-        boolean overdue = lastProgress.plus(COMMIT_OVERDUE).isBefore(Instant.now());
+        boolean overdue =
+                lastProgress.plus(COMMIT_OVERDUE).isBefore(cluster.catalog().now());
         if (job.attempt() > 1 && job.terms().commitEvery() == 0 && overdue) {
             jobStateMachine.inheritStall(
                     "nothing has been committed since %s, and the leader has changed".formatted(lastProgress));

@@ -19,7 +19,6 @@ import dev.weft.training.version.Tags;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
-import java.time.Instant;
 import java.util.Optional;
 
 /**
@@ -47,7 +46,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         Job current = Jobs.current(snapshot, run);
         Model model = current.recipe().orElseThrow().model();
         if (error.isPresent() || Versions.latest(snapshot, model).isEmpty()) {
-            return commit(Jobs.end(snapshot, run, error, Instant.now()));
+            return commit(Jobs.end(snapshot, run, error, cluster.catalog().now()));
         }
         if (model.options().validation().isEmpty()) {
             // This needs no pin: the record commits only if the model's versions are still those of the snapshot.
@@ -59,7 +58,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                             run,
                             error,
                             new HoldoutVerdict(Optional.empty(), loss),
-                            Instant.now()));
+                            cluster.catalog().now()));
         }
         try (PinnedSnapshot pin = store.pin();
                 OpenLease open = store.openLease("the result of model " + model.name())) {
@@ -90,7 +89,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 cluster.membership().probeMajority(now);
                 transaction.requireUnchangedUnder(Member.PREFIX);
             }
-            return commit(Jobs.end(transaction, run, error, verdict, Instant.now()));
+            return commit(
+                    Jobs.end(transaction, run, error, verdict, cluster.catalog().now()));
         }
     }
 
@@ -134,7 +134,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                             open.lease()));
             cluster.membership().probeMajority(snapshot);
             Transaction.Builder transaction = open.lease().guardAndEnd(pin.guard(Transaction.on(snapshot)));
-            return commit(Searches.end(transaction, job, verdict, undoing, Instant.now()));
+            return commit(Searches.end(
+                    transaction, job, verdict, undoing, cluster.catalog().now()));
         }
     }
 
@@ -161,7 +162,11 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                 .isPresent();
         var objection = Optional.of(needsJudging ? HoldoutReview.NOT_SCORED : OUT_OF_REACH);
         return commit(Jobs.end(
-                Transaction.on(snapshot), run, error, new HoldoutVerdict(Optional.empty(), objection), Instant.now()));
+                Transaction.on(snapshot),
+                run,
+                error,
+                new HoldoutVerdict(Optional.empty(), objection),
+                cluster.catalog().now()));
     }
 
     private Outcome commit(Transaction transaction) {

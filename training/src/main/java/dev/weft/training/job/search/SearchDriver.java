@@ -31,7 +31,6 @@ import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -121,8 +120,9 @@ public final class SearchDriver implements AutoCloseable {
                 OptionalDouble.empty(),
                 OptionalDouble.empty(),
                 terms.deadline().stream()
-                        .mapToLong(end ->
-                                Math.max(0, Duration.between(Instant.now(), end).toMillis()))
+                        .mapToLong(end -> Math.max(
+                                0,
+                                Duration.between(cluster.catalog().now(), end).toMillis()))
                         .findFirst(),
                 Math.min(
                         planner.workers().size(),
@@ -180,7 +180,8 @@ public final class SearchDriver implements AutoCloseable {
             scan(job);
             return false;
         }
-        Optional<Transaction> next = Searches.next(snapshot, job, Instant.now(), trial -> prepared(job, trial));
+        Optional<Transaction> next =
+                Searches.next(snapshot, job, cluster.catalog().now(), trial -> prepared(job, trial));
         if (next.isPresent()) {
             return cluster.catalog().commit(next.get()).committed();
         }
@@ -197,7 +198,8 @@ public final class SearchDriver implements AutoCloseable {
         BooleanSupplier over = () -> recorded().filter(Job::stopping).isPresent()
                 || job.terms()
                         .deadline()
-                        .filter(end -> end.plus(OVERRUN_MAX).isBefore(Instant.now()))
+                        .filter(end ->
+                                end.plus(OVERRUN_MAX).isBefore(cluster.catalog().now()))
                         .isPresent();
         Runnable requireWanted = () -> {
             if (over.getAsBoolean()) {
@@ -225,7 +227,7 @@ public final class SearchDriver implements AutoCloseable {
                             run,
                             Optional.empty(),
                             new HoldoutVerdict(Optional.empty(), Optional.of("The search ended before it was judged")),
-                            Instant.now()));
+                            cluster.catalog().now()));
         }
     }
 
@@ -272,7 +274,8 @@ public final class SearchDriver implements AutoCloseable {
                         .flatMap(trial -> trial.error().stream())
                         .findFirst()
                         .map(reason -> "No trial gave a result. " + reason);
-                cluster.catalog().commit(Jobs.end(snapshot, run, error, Instant.now()));
+                cluster.catalog()
+                        .commit(Jobs.end(snapshot, run, error, cluster.catalog().now()));
             }
         }
     }

@@ -56,7 +56,7 @@ final class Explanations {
         if (explain.logical()) {
             return List.of(List.of(logical(model, explain.train(), context)));
         }
-        TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context);
+        TrainRequest trainRequest = TrainingStatements.orderOf(explain.train(), context, trainingService.now());
         boolean seesSource = guard.seesTablesOf(model, context.scope());
         Permissions.require(
                 seesSource || !(trainRequest.extent() instanceof TrainRequest.Epochs),

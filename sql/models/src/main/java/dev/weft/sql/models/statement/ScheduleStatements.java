@@ -38,7 +38,7 @@ record ScheduleStatements(Catalog catalog, Access access) {
         if (set.train().options().containsKey("wait")) {
             throw ModelException.invalid("Option 'wait' means nothing in a schedule");
         }
-        TrainRequest trainRequest = TrainingStatements.orderOf(set.train(), context);
+        TrainRequest trainRequest = TrainingStatements.orderOf(set.train(), context, catalog.now());
         ModelRef model = ModelGuard.checked(set.train().model(), context);
         catalog.update(snapshot -> TrainingSchedule.set(snapshot, model.get(snapshot), set.timetable(), trainRequest));
         return List.of();

@@ -24,6 +24,7 @@ import dev.weft.training.version.Versions;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -65,7 +66,7 @@ final class TrainingStatements {
         boolean seesSource = guard.seesSourceOf(train.model(), context.scope());
         TrainingService.Receipt receipt = train.search().isPresent()
                 ? search(train, context)
-                : submit(ModelGuard.checked(train.model(), context), orderOf(train, context));
+                : submit(ModelGuard.checked(train.model(), context), orderOf(train, context, trainingService.now()));
         return List.of(
                 switch (receipt) {
                     case TrainingService.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
@@ -95,7 +96,7 @@ final class TrainingStatements {
                 train.search().orElseThrow(),
                 new OptionValues(train.options(), OPTIONS).count("trials", SearchSpace.TRIALS_MAX),
                 train.extent() instanceof TrainRequest.For);
-        TrainRequest request = requestOf(train, context);
+        TrainRequest request = requestOf(train, context, trainingService.now());
         return withSource(() -> limits.plan(request.user(), () -> trainingService.search(model, request, trials)));
     }
 
@@ -124,7 +125,7 @@ final class TrainingStatements {
     }
 
     /** What a statement asks for that is no search. */
-    static TrainRequest orderOf(ModelStatement.Train train, Context context) {
+    static TrainRequest orderOf(ModelStatement.Train train, Context context, Instant catalogTime) {
         if (train.search().isPresent()) {
             throw ModelException.invalid("A search can be neither explained nor scheduled");
         }
@@ -133,10 +134,10 @@ final class TrainingStatements {
                     "Option 'trials' needs a search, as in TRAIN MODEL %s FOR 2 EPOCHS SEARCH WITH (trials = 12)",
                     train.model());
         }
-        return requestOf(train, context);
+        return requestOf(train, context, catalogTime);
     }
 
-    private static TrainRequest requestOf(ModelStatement.Train train, Context context) {
+    private static TrainRequest requestOf(ModelStatement.Train train, Context context, Instant catalogTime) {
         OptionValues options = new OptionValues(train.options(), OPTIONS);
         return new TrainRequest(
                 train.extent(),
@@ -145,7 +146,7 @@ final class TrainingStatements {
                 !options.flag("publish").orElse(true),
                 context.session().getUser(),
                 context.session().getQueryId(),
-                context.session().getStart());
+                catalogTime.minus(Duration.between(context.session().getStart(), Instant.now())));
     }
 
     Job awaitSuccess(Job started) throws InterruptedException {

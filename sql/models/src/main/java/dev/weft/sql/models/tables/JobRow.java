@@ -82,7 +82,7 @@ final class JobRow {
         });
     }
 
-    static List<Object> active(Job job, Snapshot snapshot, JobStatus status) {
+    static List<Object> active(Job job, Snapshot snapshot, JobStatus status, Instant now) {
         JobRow row = new JobRow(
                 job, Versions.latest(snapshot, job.recipe().orElseThrow().model()));
         Map<String, Object> values = row.values;
@@ -95,7 +95,7 @@ final class JobRow {
         status.millisLeft().ifPresent(millis -> values.put("seconds_left", millis / 1e3));
         status.activity().ifPresent(activity -> values.put("activity", activity));
         status.stalledBecause().ifPresent(reason -> values.put("stalled_because", reason));
-        values.put("progress", row.progress(Instant.now()));
+        values.put("progress", row.progress(now));
         return row.toList();
     }
 

@@ -128,14 +128,14 @@ public final class JobTables implements SystemTables {
         return rows(access.permissions(scope), active ? trainingService.statuses() : _ -> JobStatus.busy("idle"));
     }
 
-    private static List<List<Object>> rows(Permissions permissions, LongFunction<JobStatus> statuses) {
+    private List<List<Object>> rows(Permissions permissions, LongFunction<JobStatus> statuses) {
         Snapshot snapshot = permissions.snapshot();
         return Jobs.all(snapshot).stream()
                 .filter(permissions::sees)
                 .map(job -> SourceCounts.after(
                         JobRow.censored(
                                 job.isActive()
-                                        ? JobRow.active(job, snapshot, statuses.apply(job.id()))
+                                        ? JobRow.active(job, snapshot, statuses.apply(job.id()), catalog.now())
                                         : JobRow.ended(job),
                                 () -> permissions.seesSourceOf(job)),
                         Optional.of(job),

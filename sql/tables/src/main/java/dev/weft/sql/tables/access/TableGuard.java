@@ -62,7 +62,8 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     private static final Set<String> OPEN_SCHEMAS = Tables.BUILT_IN_SCHEMAS;
 
     /** What a password that could not be checked is good for: finding out what is wrong. */
-    private static final Set<String> OPEN_WITHOUT_A_MAJORITY = Set.of("jobs", "nodes", "copy_groups");
+    private static final Set<String> OPEN_WITHOUT_A_MAJORITY =
+            Set.of("jobs", "nodes", "copy_groups", "given_up_history");
 
     @Override
     public void checkCanSelectFromColumns(

@@ -30,6 +30,11 @@ record AuditFolder(Path directory) {
                 .toList();
     }
 
+    /** When a write is to count as made. The oldest files go first, so that is after all others, whatever the clock says. */
+    long nextWrittenMillis(long nowMillis) {
+        return list().stream().mapToLong(file -> file.writtenMillis() + 1).reduce(nowMillis, Math::max);
+    }
+
     /** The size of a file, or 0 if there is no such file. */
     long sizeOf(String name) {
         return pathOf(name).toFile().length();

@@ -99,7 +99,11 @@ public final class AuditLog implements Audit, Extension, AutoCloseable {
             file = new OpenFile(AuditFile.nameFor(stream, cluster.self().id(), random.nextLong()), 0);
         }
         try {
-            folder.append(file.name(), file.bytes(), ByteBuffer.wrap(lines), System.currentTimeMillis());
+            folder.append(
+                    file.name(),
+                    file.bytes(),
+                    ByteBuffer.wrap(lines),
+                    folder.nextWrittenMillis(System.currentTimeMillis()));
             queue.remove(lines.length);
             openFiles.put(stream, new OpenFile(file.name(), file.bytes() + lines.length));
             return true;

@@ -10,6 +10,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -150,6 +151,15 @@ public record HistoryPage(
             replacedAt = line.committedAt();
         }
         return versions.reversed();
+    }
+
+    /** Its versions, or none if it cannot be read. */
+    public List<PastVersion> readIfPossible(Store store) {
+        try {
+            return read(store);
+        } catch (UnreadableFileException _) {
+            return List.of();
+        }
     }
 
     public long versions() {

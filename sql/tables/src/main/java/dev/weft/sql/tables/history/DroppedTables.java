@@ -29,7 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** The table {@code system.dropped_tables}, and the statement {@code UNDROP TABLE}. */
+/** The tables {@code system.dropped_tables} and {@code system.given_up_history}, and the statement {@code UNDROP TABLE}. */
 public record DroppedTables(Catalog catalog, Store store, Access access, Duration retention)
         implements Extension, SystemTables {
     private static final List<ColumnMetadata> COLUMNS = List.of(
@@ -52,6 +52,8 @@ public record DroppedTables(Catalog catalog, Store store, Access access, Duratio
     @Override
     public Map<String, Function<StatementScope, ProvidedTable>> byName() {
         return Map.of(
+                "given_up_history",
+                _ -> GivenUpHistory.table(catalog),
                 "dropped_tables",
                 scope -> new ProvidedTable.Computed(
                         COLUMNS,

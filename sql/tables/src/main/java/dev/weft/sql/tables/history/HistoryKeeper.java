@@ -2,12 +2,14 @@ package dev.weft.sql.tables.history;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
@@ -20,7 +22,7 @@ import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;
-import dev.weft.store.UnreadableFileException;
+import dev.weft.store.StoreStatus;
 import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** On the leading gateway, moves tables' earlier versions from the catalog into pages, and lets go of versions and dropped tables whose time is up. */
 public final class HistoryKeeper {
@@ -53,12 +56,13 @@ public final class HistoryKeeper {
         this.affordable = affordable;
     }
 
-    public static Registration start(Catalog catalog, Store store, Duration retention) {
+    public static Registration start(ClusterNode node, Store store, Duration retention) {
+        Catalog catalog = node.catalog();
         var room = new HistoryRoom(retention);
         Supplier<Duration> affordable = Suppliers.memoizeWithExpiration(
                 () -> retention.isZero()
                         ? retention
-                        : room.affordable(store.status().nodes(), storingIn(catalog.latest())),
+                        : room.affordable(soundDisks(node, store), storingIn(catalog.latest())),
                 ROOM_KNOWN_FOR);
         var keeper = new HistoryKeeper(catalog, store, retention, affordable);
         return BackgroundLoop.start("table-history", () -> Tables.pauseBetweenVisits(catalog.latest()), () -> {
@@ -66,6 +70,13 @@ public final class HistoryKeeper {
                 unlessOutOfReach(keeper::round);
             }
         });
+    }
+
+    /** A disk that has failed may report that it has no room. */
+    private static List<StoreStatus.Node> soundDisks(ClusterNode node, Store store) {
+        return store.status().nodes().stream()
+                .filter(disk -> !node.membership().verdict(disk.id()).has(Ailment.DISK_FAILING))
+                .toList();
     }
 
     private static Set<String> storingIn(Snapshot snapshot) {
@@ -93,6 +104,7 @@ public final class HistoryKeeper {
                 .map(dropped -> historyOf(dropped.name(), dropped.table(), snapshot))
                 .toList());
         live.forEach(table -> unlessOutOfReach(() -> tend(table)));
+        GivenUpHistory.forgetting(snapshot, promised).ifPresent(catalog::commit);
         shelve(snapshot, staying);
     }
 
@@ -106,13 +118,14 @@ public final class HistoryKeeper {
     private void purge(Snapshot snapshot, List<DroppedTable> batch) {
         Transaction.Builder change = Transaction.on(snapshot);
         batch.forEach(dropped -> dropped.purge(change));
-        commit(
-                change,
-                batch.stream()
-                        .filter(dropped -> dropped.relation() instanceof Relation.Table
-                                && !dropped.hasOutlived(snapshot, promised))
-                        .map(dropped -> "the dropped table " + dropped.name())
-                        .toList());
+        List<SchemaTableName> early = batch.stream()
+                .filter(dropped ->
+                        dropped.relation() instanceof Relation.Table && !dropped.hasOutlived(snapshot, promised))
+                .map(DroppedTable::name)
+                .toList();
+        if (commit(change) && !early.isEmpty()) {
+            report("the dropped tables " + early, early.size(), 0);
+        }
     }
 
     private void shelve(Snapshot snapshot, List<DroppedTable> staying) {
@@ -135,7 +148,7 @@ public final class HistoryKeeper {
         if (plan.toPage().size() == history.recorded().size()) {
             dropped.shelve(change, store, lease);
         }
-        commit(change, List.of());
+        var _ = commit(change);
     }
 
     /** If there are too many versions in all, the longest history loses its oldest page. */
@@ -185,40 +198,32 @@ public final class HistoryKeeper {
             return;
         }
         history.replace(change, pages, unrecorded);
-        commit(
-                change,
-                goesEarly(history, pages, unrecorded) ? List.of("earlier versions of " + table.name) : List.of());
+        long early = versionsGoingEarly(history, pages, unrecorded);
+        if (commit(change) && early > 0) {
+            report("%d earlier versions of %s".formatted(early, table.name), 0, early);
+        }
     }
 
-    /** Whether the last version that a change gives up is still within the promised retention. */
-    private boolean goesEarly(TableHistory history, List<HistoryPage> pages, List<PastVersion> unrecorded) {
-        long last;
-        if (pages.isEmpty()) {
-            last = unrecorded.isEmpty()
-                    ? history.pages().getLast().last()
-                    : unrecorded.getLast().number();
-        } else {
-            last = pages.getFirst().first() - 1;
-        }
+    /** How many of the versions that a change gives up are still within the promised retention. */
+    private long versionsGoingEarly(TableHistory history, List<HistoryPage> pages, List<PastVersion> unrecorded) {
         var horizon = HistoryHorizon.of(history.table(), history.snapshot(), promised);
-        try {
-            return new TableHistory(store, history.snapshot(), history.table(), horizon)
-                    .numbered(last)
-                    .isPresent();
-        } catch (UnreadableFileException _) {
-            return true;
-        }
+        long firstStaying = pages.isEmpty() ? Long.MAX_VALUE : pages.getFirst().first();
+        Stream<PastVersion> paged = history.pages().stream()
+                .filter(page -> page.first() < firstStaying && horizon.keeps(page))
+                .flatMap(page -> page.readIfPossible(store).stream());
+        return Stream.concat(paged, unrecorded.stream())
+                .filter(past -> past.number() < firstStaying && horizon.keeps(past))
+                .count();
     }
 
-    /**
-     * A change that conflicts is left to the next round.
-     *
-     * @param early what it gives up before its time
-     */
-    private void commit(Transaction.Builder change, List<String> early) {
-        if (catalog.commit(change.build()).committed() && !early.isEmpty()) {
-            LOG.warn("Given up for want of room, before the retention ended: %s", String.join(", ", early));
-        }
+    private void report(String what, long droppedTables, long versions) {
+        LOG.warn("Given up for want of room, before the retention ended: %s", what);
+        catalog.update(snapshot -> GivenUpHistory.adding(snapshot, droppedTables, versions));
+    }
+
+    /** A change that conflicts is left to the next round. */
+    private boolean commit(Transaction.Builder change) {
+        return catalog.commit(change.build()).committed();
     }
 
     private static void unlessOutOfReach(Runnable work) {

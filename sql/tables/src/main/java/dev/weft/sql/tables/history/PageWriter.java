@@ -4,7 +4,6 @@ import dev.weft.sql.tables.catalog.HistoryPage;
 import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.TableHistory;
 import dev.weft.store.Lease;
-import dev.weft.store.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,11 +12,11 @@ record PageWriter(TableHistory history, Lease lease) {
     private static final int PAGE_VERSIONS_MAX = 2048;
     private static final int PAGE_TEXT_BYTES_MAX = 1 << 20;
 
-    /** Returns all pages that the table is to have. */
+    /** Returns all pages that the table is to have. One that cannot be read stays as it is, since its disk may come back. */
     List<HistoryPage> write(HistoryPlan plan) {
         List<HistoryPage> pages = new ArrayList<>(plan.pages());
         if (plan.trimsFirstPage()) {
-            List<PastVersion> kept = readIfPossible(pages.getFirst()).stream()
+            List<PastVersion> kept = pages.getFirst().readIfPossible(history.store()).stream()
                     .dropWhile(past -> !history.horizon().keeps(past))
                     .toList();
             if (!kept.isEmpty()) {
@@ -29,7 +28,7 @@ record PageWriter(TableHistory history, Lease lease) {
         // rewritten a few times.
         while (!pages.isEmpty()
                 && fitsBefore(pages.getLast(), versions.size())
-                && versions.addAll(0, readIfPossible(pages.getLast()))) {
+                && versions.addAll(0, pages.getLast().readIfPossible(history.store()))) {
             pages.removeLast();
         }
         if (!versions.isEmpty()) {
@@ -46,14 +45,5 @@ record PageWriter(TableHistory history, Lease lease) {
         return page.versions() < 2L * versions
                 && page.versions() + versions <= PAGE_VERSIONS_MAX
                 && page.textBytes() <= PAGE_TEXT_BYTES_MAX;
-    }
-
-    /** A page that cannot be read gives no versions, and stays as it is. Its disk may come back. */
-    private List<PastVersion> readIfPossible(HistoryPage page) {
-        try {
-            return page.read(history.store());
-        } catch (UnreadableFileException _) {
-            return List.of();
-        }
     }
 }

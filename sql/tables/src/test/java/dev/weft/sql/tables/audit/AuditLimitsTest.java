@@ -84,6 +84,15 @@ final class AuditLimitsTest {
     }
 
     @Test
+    void whatASlowClockWritesIsNotTheFirstToGo(@TempDir Path directory) throws IOException {
+        var folder = new AuditFolder(directory);
+        folder.append(AuditFile.nameFor(AuditStream.CHANGES, "g", 1), 0, UTF_8.encode("{}"), 9000);
+
+        assertThat(folder.nextWrittenMillis(1000)).isEqualTo(9001);
+        assertThat(folder.nextWrittenMillis(20_000)).isEqualTo(20_000);
+    }
+
+    @Test
     void aTornLineHidesNoOther(@TempDir Path directory) throws IOException {
         var folder = new AuditFolder(directory);
         String name = AuditFile.nameFor(AuditStream.CHANGES, "g", -1);

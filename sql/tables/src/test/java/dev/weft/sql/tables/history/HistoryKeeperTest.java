@@ -3,9 +3,11 @@ package dev.weft.sql.tables.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.accounts.Rights;
@@ -23,6 +25,10 @@ import dev.weft.sql.tables.catalog.TableRules;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.Manifest;
+import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreStatus;
@@ -171,6 +177,10 @@ final class HistoryKeeperTest {
         keeper.round();
         assertThat(allVersionsIn(node.catalog().snapshot())).isEqualTo(committed.subList(50, 79));
 
+        assertThat(node.catalog().snapshot().scan("cluster/given-up", GivenUpHistory.class))
+                .extracting(GivenUpHistory::versions)
+                .containsExactly(51L);
+
         disksAreFull = false;
         keeper.round();
         assertThat(allVersionsIn(node.catalog().snapshot())).isEqualTo(committed.subList(50, 79));
@@ -230,6 +240,45 @@ final class HistoryKeeperTest {
         assertThat(DroppedTable.allIn(node.catalog().snapshot())).isEmpty();
     }
 
+    /** Pages of format 3 name no revisions, and a date from the future passed to all later versions. */
+    @Test
+    void aPageOfFormat3StaysForAWholeRetentionAndItsFutureDateHidesNoNewCommit() {
+        String future = "2100-01-01T00:00:00Z";
+        String content = """
+                {"format":1,"definitions":[%s],"roots":[],"lines":[
+                {"committedAt":"2020-01-01T00:00:00Z","operation":"CREATE","definition":0,"roots":[]},
+                {"committedAt":"%s","operation":"ALTER","definition":0,"roots":[]}]}""".formatted(Json.write(DEFINITION), future);
+        try (OpenLease open = store.openLease("an old page")) {
+            FileRef file = store.writeManifest(
+                            open.lease(),
+                            CopyPlacement.table(),
+                            new Manifest(List.of(), Json.pack(new RawValue(content))))
+                    .ref();
+            String pages = """
+                    {"pages":[{"file":"%s","first":1,"last":2,"from":"2020-01-01T00:00:00Z",
+                    "firstReplacedAt":"%s","until":"%<s","textBytes":400}]}""".formatted(file, future);
+            var table = new Table(
+                    "id",
+                    1,
+                    0,
+                    1,
+                    new TableVersion(3, Instant.parse(future), TableOperation.ALTER, DEFINITION, List.of()));
+            committer.apply(change -> open.lease()
+                    .guardAndEnd(change)
+                    .put(Tables.key(NAME), table)
+                    .put(TableHistory.pagesKey(table), new RawValue(pages), List.of(file.toString())));
+        }
+
+        pass(RETENTION.minusSeconds(2));
+        commitASecondLater(DEFINITION);
+        assertThat(history().kept().map(PastVersion::number)).containsExactly(1L, 2L, 3L);
+        assertThat(history().around(Instant.now()).getLast().number()).isEqualTo(4);
+
+        pass(RETENTION);
+        keeper.round();
+        assertThat(allVersionsIn(node.catalog().snapshot())).isEmpty();
+    }
+
     @Test
     void aSilentNodeIsNoSignThatRoomIsShort() {
         var room = new HistoryRoom(RETENTION);
@@ -284,7 +333,7 @@ final class HistoryKeeperTest {
     private void commitASecondLater(TableDefinition definition) {
         pass(Duration.ofSeconds(1));
         while (System.currentTimeMillis()
-                <= history().table().current().committedAt().toEpochMilli()) {
+                == history().table().current().committedAt().toEpochMilli()) {
             Thread.onSpinWait();
         }
         committer.apply(change ->

@@ -13,6 +13,7 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.type.BooleanType;
 import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Decimals;
 import io.trino.spi.type.DoubleType;
 import io.trino.spi.type.Int128;
 import io.trino.spi.type.LongTimestamp;
@@ -96,8 +97,20 @@ final class SortKeys {
             case TimestampWithTimeZoneType timestamp
             when !timestamp.isShort() ->
                 LongTimestampWithTimeZone.fromEpochMillisAndFraction(first, (int) bytes.getLong(), TimeZoneKey.UTC_KEY);
-            default -> first;
+            default -> withinRange(type, first);
         };
+    }
+
+    /** A statement that began before its column was widened may meet a key that its own type cannot hold. */
+    private static long withinRange(Type type, long value) {
+        if (type instanceof DecimalType decimal) {
+            long greatest = Decimals.longTenToNth(decimal.getPrecision()) - 1;
+            return Math.clamp(value, -greatest, greatest);
+        }
+        return type.getRange()
+                .filter(_ -> isWholeNumber(type))
+                .map(range -> Math.clamp(value, (long) range.getMin(), (long) range.getMax()))
+                .orElse(value);
     }
 
     private static byte[] encode(Type type, Object value) {

@@ -12,10 +12,13 @@ import io.trino.spi.predicate.Domain;
 import io.trino.spi.type.DateTimeEncoding;
 import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Int128;
+import io.trino.spi.type.IntegerType;
 import io.trino.spi.type.LongTimestamp;
+import io.trino.spi.type.SmallintType;
 import io.trino.spi.type.TimeZoneKey;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.TinyintType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.util.ArrayList;
@@ -86,6 +89,22 @@ final class ColumnSummaryTest {
         ColumnSummary summary = summarize(BIGINT, List.of(-5L, 7L));
         assertThat(summary.mayOverlap(Domain.multipleValues(BIGINT, List.of(-6L, 8L))))
                 .isFalse();
+    }
+
+    static List<Type> narrowTypes() {
+        return List.of(
+                TinyintType.TINYINT, SmallintType.SMALLINT, IntegerType.INTEGER, DecimalType.createDecimalType(2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("narrowTypes")
+    void aFilterFromBeforeAWideningJudgesBoundsBeyondItsType(Type narrow) {
+        Domain wanted = Domain.singleValue(narrow, 7L);
+
+        assertThat(summarize(BIGINT, List.of(3_000_000_000L)).mayOverlap(wanted))
+                .isFalse();
+        assertThat(summarize(BIGINT, List.of(-3_000_000_000L, 3_000_000_000L)).mayOverlap(wanted))
+                .isTrue();
     }
 
     /** Stored tables depend on these numbers. They are XXH64 of the value's bytes, with seed 0. */
