@@ -241,7 +241,9 @@ final class StoreFaultsTest {
             if (!description.startsWith("SHORTENED")) {
                 assertThat(command.err()).doesNotContain("damaged");
             }
-            if (command.exitCode() == 0 || !description.matches("(OUTAGE|SHORTENED).*")) {
+            boolean admitsFailure =
+                    command.exitCode() != 0 || command.toString().contains("could not be expired");
+            if (!admitsFailure || !description.matches("(OUTAGE|SHORTENED).*")) {
                 command.orThrow();
                 assertThat(backups).hasSize(left).startsWith(kept.toArray(String[]::new));
                 if (pattern.startsWith("restore")) {

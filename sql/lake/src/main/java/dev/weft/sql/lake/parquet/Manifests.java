@@ -6,6 +6,8 @@ import dev.weft.sql.lake.parquet.TableFiles.Manifest;
 import dev.weft.sql.tables.attached.TablePointer;
 import dev.weft.sql.tables.attached.TablePointers;
 import io.trino.filesystem.Location;
+import io.trino.plugin.hive.HiveErrorCode;
+import io.trino.spi.TrinoException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -175,8 +177,10 @@ record Manifests(LakeFolder folder, TablePointers pointers) {
         try {
             return folder.readIfPresent(manifest).map(contents -> Json.read(contents, Manifest.class));
         } catch (IllegalArgumentException _) {
-            throw TableFiles.refusal(manifest
-                    + " is damaged, so Weft cannot tell which files hold the table's rows; put a sound copy back");
+            throw new TrinoException(
+                    HiveErrorCode.HIVE_BAD_DATA,
+                    manifest
+                            + " is damaged, so Weft cannot tell which files hold the table's rows; put a sound copy back");
         }
     }
 }
