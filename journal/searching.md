@@ -52,7 +52,7 @@ went on from the trial, to 0.626. Within `publish_margin` the worse trial would 
 | Restore in a second record | A fault or a backup between the two would keep the trial. Not built |
 | **Judge first, and commit the trial and the old weights after it in the record that ends the search** | The trial gets no margin, since it has learned nothing from the versions that it would replace |
 
-`STOP TRAINING` just after a worker was killed failed the search and deleted every trial, because adopting one asked for two holders that were up. A stop now takes the trial as it was committed.
+`STOP TRAINING` just after a worker was killed failed the search and deleted every trial, because adopting one asked for two holders that were up. A stop then took the trial as it was committed, which [broke the promise of two copies](bugs/stopped-search-committed-one-copy.md).
 A leader whose best version is lost trains up to it again, if the budget is in rows. With an interval the search fails, and leaves the model as it was.
 
 Trials and widened models kept `'float32'` where a new model got `'int8'`. Guessing from the old width would have overruled someone who had asked for `'float32'`, so the definition records whether anyone did.

@@ -10,19 +10,18 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
-import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
 import dev.weft.training.job.records.ThirdCopyRecord;
 import dev.weft.training.model.Model;
+import dev.weft.training.version.FileCopies;
 import dev.weft.training.version.HolderCalls;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -45,7 +44,6 @@ public final class ThirdCopyService implements AutoCloseable {
     private static final Duration DELAY = Duration.ofSeconds(Long.getLong("weft.safekeeping-seconds", 300));
     private static final Duration COPY_TIMEOUT = Duration.ofMinutes(30);
     private static final int FILES_AT_ONCE = 64;
-    private static final int BUFFER_BYTES = 1 << 20;
 
     record Copy(FileRef file, Lease lease) {}
 
@@ -132,13 +130,8 @@ public final class ThirdCopyService implements AutoCloseable {
         for (List<FileRef> files : Lists.partition(versionManifest.tileFiles(), FILES_AT_ONCE)) {
             FanOut.run(files, file -> copies.put(file, copy(file, lease)));
         }
-        VersionManifest safe = VersionManifest.of(
-                versionManifest.tiles().stream()
-                        .map(tile -> tile.in(copies.get(tile.file())))
-                        .toList(),
-                versionManifest.shards(),
-                versionManifest.history());
-        return store.writeManifest(lease, SAFE, safe.toManifest()).ref();
+        return store.writeManifest(lease, SAFE, versionManifest.in(copies).toManifest())
+                .ref();
     }
 
     private FileRef copy(FileRef file, Lease lease) {
@@ -147,16 +140,7 @@ public final class ThirdCopyService implements AutoCloseable {
     }
 
     private FileRef rewrite(Copy copy) {
-        long size = copy.file().size();
-        ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-        try (FileWriter writer = store.create(copy.lease(), SAFE)) {
-            for (long position = 0; position < size; position += BUFFER_BYTES) {
-                int length = (int) Math.min(BUFFER_BYTES, size - position);
-                store.read(copy.file(), position, buffer.clear().limit(length));
-                writer.write(buffer.position(0).limit(length));
-            }
-            return writer.finish().ref();
-        }
+        return FileCopies.rewrite(store, copy.file(), SAFE, copy.lease()).ref();
     }
 
     @Override

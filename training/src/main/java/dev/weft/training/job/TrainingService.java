@@ -109,18 +109,16 @@ public final class TrainingService implements AutoCloseable {
     /** Starts a job, and returns once it is in the catalog. It trains on the source as it is now. */
     public Receipt submit(ModelRef wanted, TrainRequest trainRequest) {
         Receipt receipt = submit(wanted, trainRequest, UnaryOperator.identity());
-        // A job of no iterations computes a lost version again, or says that it cannot.
-        return receipt instanceof AlreadyThere(var latest) && isLost(latest)
-                ? submit(wanted, trainRequest.withExtent(new TrainRequest.Iterations(0)), UnaryOperator.identity())
-                : receipt;
-    }
-
-    private boolean isLost(Version version) {
-        try {
-            return DamageProbe.whatIsLost(version, store).isPresent();
-        } catch (ClusterException _) {
-            return false;
+        if (!(receipt instanceof AlreadyThere(var latest))
+                || DamageProbe.whatIsKnownLost(latest, store).isEmpty()) {
+            return receipt;
         }
+        // Any job computes a lost version again, or says that it cannot. One of no iterations does nothing else.
+        Snapshot snapshot = cluster.catalog().snapshot();
+        return Jobs.activeOn(snapshot, wanted.get(snapshot))
+                .<Receipt>map(Accepted::new)
+                .orElseGet(() -> submit(
+                        wanted, trainRequest.withExtent(new TrainRequest.Iterations(0)), UnaryOperator.identity()));
     }
 
     /** @param rider adds to the transaction that records the job */

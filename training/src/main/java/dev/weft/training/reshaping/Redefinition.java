@@ -13,6 +13,7 @@ import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.holdout.PredictionCheck;
 import dev.weft.training.job.publish.SharedContent;
+import dev.weft.training.job.publish.VersionGate;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
@@ -20,6 +21,7 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.Standing;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -207,7 +209,7 @@ public final class Redefinition implements AutoCloseable {
 
     private Outcome commit(Plan plan, UnaryOperator<Transaction.Builder> rider) {
         var content = new SharedContent(store);
-        content.requireTwoCopies(plan.original);
+        DamageProbe.requireReadable(plan.original, store);
         Reshaper.Made made = new Reshaper(cluster, store).reshape(plan.original, plan.reshaping, lease());
         Version reshaped = content.reshaped(
                 snapshot(), plan.reshaping.after(), made.record(), plan.origin, made.content(), lease());
@@ -215,7 +217,7 @@ public final class Redefinition implements AutoCloseable {
         Version version = passes ? reshaped : reshaped.judged(standing -> standing.withheldIf(true));
         var recipe = new TrainingRecipe(Versions.latestNumber(snapshot(), seen), plan.reshaping.after(), plan.source);
         Snapshot decidedAt = cluster.catalog().update(snapshot -> {
-            cluster.membership().probeMajority(snapshot);
+            new VersionGate(cluster, store).admit(snapshot, version);
             var change = ModelChanges.redefine(snapshot, seen, plan.next, recipe, version.asOf(Instant.now()));
             return rider.apply(lease().guardAndEnd(pin.guard(change))).build();
         });

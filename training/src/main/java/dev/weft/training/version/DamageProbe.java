@@ -4,14 +4,12 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
-import java.nio.ByteBuffer;
+import dev.weft.training.model.ModelException;
 import java.util.List;
 import java.util.Optional;
 
 /** Asks the holders of a version's files whether it can still be read. */
 public final class DamageProbe {
-    private static final int READ_BYTES = 1 << 20;
-
     private DamageProbe() {}
 
     /**
@@ -20,17 +18,43 @@ public final class DamageProbe {
      * @throws ClusterException if some file cannot be reached, but may yet be
      */
     public static Optional<String> whatIsLost(Version version, Store store) {
+        return probe(version, store, false);
+    }
+
+    /** Like {@link #whatIsLost}, but what is out of reach counts as whole. */
+    public static Optional<String> whatIsKnownLost(Version version, Store store) {
+        try {
+            return probe(version, store, false);
+        } catch (ClusterException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Like {@link #whatIsLost}, but reads every byte, and so finds damage that no holder has noticed yet. */
+    public static Optional<String> whatIsUnreadable(Version version, Store store) {
+        return probe(version, store, true);
+    }
+
+    /** @throws ModelException if {@link #whatIsUnreadable} names something */
+    public static void requireReadable(Version version, Store store) {
+        whatIsUnreadable(version, store).ifPresent(loss -> {
+            throw new ModelException(ModelException.Reason.LOST, loss);
+        });
+    }
+
+    private static Optional<String> probe(Version version, Store store, boolean everyByte) {
         String part = "the manifest";
         try {
             VersionManifest versionManifest = VersionManifest.read(store, version.manifest());
             // This node may have it cached, but the nodes that load the version need a copy.
-            if (store.locate(List.of(version.manifest()))
-                    .get(version.manifest())
-                    .isEmpty()) {
+            if (everyByte
+                    || store.locate(List.of(version.manifest()))
+                            .get(version.manifest())
+                            .isEmpty()) {
                 readThrough(version.manifest(), store);
             }
             for (var located : store.locate(versionManifest.stateFiles()).entrySet()) {
-                if (located.getValue().isEmpty()) {
+                if (everyByte || located.getValue().isEmpty()) {
                     part = describe(versionManifest, located.getKey());
                     readThrough(located.getKey(), store);
                 }
@@ -53,10 +77,7 @@ public final class DamageProbe {
      * still add up to one.
      */
     private static void readThrough(FileRef file, Store store) {
-        ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
-        for (long position = 0; position < file.size(); position += READ_BYTES) {
-            store.read(file, position, buffer.clear().limit((int) Math.min(READ_BYTES, file.size() - position)));
-        }
+        FileCopies.readThrough(store, file, _ -> {});
     }
 
     private static String describe(VersionManifest versionManifest, FileRef file) {

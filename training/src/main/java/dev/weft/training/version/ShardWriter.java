@@ -3,7 +3,6 @@ package dev.weft.training.version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.weft.cluster.membership.Member;
 import dev.weft.executor.FrozenRows;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.Slot;
@@ -83,9 +82,8 @@ public final class ShardWriter {
     public Written write(FrozenRows changes, Lease lease) {
         Map<FileRef, Integer> copies = new HashMap<>();
         if (!runs.isEmpty()) {
-            store.locate(runs.stream().map(StoredRun::file).distinct().toList())
-                    .forEach((file, holders) -> copies.put(file, (int)
-                            holders.stream().map(Member::machine).distinct().count()));
+            copies.putAll(FileCopies.count(
+                    store, runs.stream().map(StoredRun::file).distinct().toList()));
         }
         int merged = mergedRuns(changes.changedKeys().length, copies);
         List<StoredRun> next = new ArrayList<>(runs.subList(merged, runs.size()));

@@ -87,4 +87,9 @@ public record StoredRun(FileRef file, long rows, int width, Span written, Span b
         store.read(file, position, ByteBuffer.wrap(bytes));
         return MemorySegment.ofArray(bytes).toArray(KEY);
     }
+
+    /** The same run, in a copy of its file. */
+    StoredRun in(FileRef copy) {
+        return new StoredRun(copy, rows, width, written, buckets, generation);
+    }
 }

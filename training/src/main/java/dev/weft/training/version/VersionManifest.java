@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** What a version's manifest says. Any node can read it, and through it any part of the version. */
@@ -63,6 +64,24 @@ public record VersionManifest(
     /** The same content, at the end of another history. */
     public VersionManifest withHistory(LossHistory other) {
         return of(tiles, shards, other);
+    }
+
+    /** The same content, with some of its files replaced by their copies. */
+    public VersionManifest in(Map<FileRef, FileRef> copies) {
+        UnaryOperator<FileRef> moved = file -> copies.getOrDefault(file, file);
+        return of(
+                tiles.stream().map(tile -> tile.in(moved.apply(tile.file()))).toList(),
+                shards.stream()
+                        .map(shard -> new StoredShard(
+                                shard.slots(),
+                                shard.widths(),
+                                shard.buckets(),
+                                shard.keys(),
+                                shard.runs().stream()
+                                        .map(run -> run.in(moved.apply(run.file())))
+                                        .toList()))
+                        .toList(),
+                history);
     }
 
     public Manifest toManifest() {

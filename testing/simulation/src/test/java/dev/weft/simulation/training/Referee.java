@@ -308,6 +308,15 @@ final class Referee implements World.Witness {
                         ending.version().orElseThrow(),
                         incumbent,
                         Jobs.find(before, job.id()).orElseThrow());
+        boolean beatsLostIncumbent = judged
+                && incumbent
+                        .filter(lost -> isAnyDestroyed(filesOf(lost.manifest())))
+                        .filter(lost -> passesOnRowsOf(lost, ending.version().orElseThrow(), model))
+                        .isPresent()
+                && !isTooBad(
+                        ending.version().orElseThrow(),
+                        Optional.empty(),
+                        Jobs.find(before, job.id()).orElseThrow());
         boolean mustEnd = job.stopping() || job.terms().deadline().isPresent();
         boolean excused =
                 judged ? job.stopping() || !destroyed.isEmpty() : eligible && mustEnd && couldNotBeRead(ending);
@@ -317,7 +326,7 @@ final class Referee implements World.Witness {
                 "Job %d misreports its publication",
                 job.id());
         world.check(
-                moved == (eligible && !worse) || (!moved && excused),
+                moved == (eligible && !worse) || (!moved && excused) || (moved && beatsLostIncumbent),
                 "Promise 2: job %d is wrongly published or withheld: %s",
                 job.id(),
                 ending.unpublishedBecause());
@@ -355,6 +364,14 @@ final class Referee implements World.Witness {
                 || LongStream.of(tonight, earlier)
                         .anyMatch(source -> ToyValidator.loss(result, source)
                                 > ToyValidator.loss(published, source) * (1 + margin));
+    }
+
+    /** A lost version can be compared only on its own rows. */
+    private boolean passesOnRowsOf(Version lost, Version result, Model model) {
+        long source = expectedByModel.get(model.id()).get(lost.number()).source;
+        return ToyValidator.loss(result, source)
+                <= ToyValidator.loss(lost, source)
+                        * (1 + model.options().publishing().margin());
     }
 
     /** Whether a result was probed in vain. If it is called lost, the file that is named must really be gone. */
@@ -397,11 +414,18 @@ final class Referee implements World.Witness {
             // No version can stand in for a source or an encoding.
             boolean lostInput = filesOf(before, "job/", "recipe/", "model/").stream()
                     .anyMatch(file -> destroyed.contains(file) && error.get().contains(file));
+            boolean outOfTime = latest == job.terms().startVersion()
+                    && job.terms()
+                            .deadline()
+                            .filter(end -> end.minusMillis(2)
+                                    .isBefore(job.ending().orElseThrow().at()))
+                            .isPresent();
             world.check(
-                    lostInput || !canBeComputedAgain(snapshot, model),
+                    lostInput || outOfTime || !canBeComputedAgain(snapshot, model),
                     "Job %d gave up, though an earlier version is whole",
                     job.id());
             if (!lostInput
+                    && !outOfTime
                     && Versions.all(snapshot, model).stream()
                             .anyMatch(version -> !isAnyDestroyed(filesOf(version.manifest())))) {
                 world.count("job lost behind a restore or a gap");

@@ -4,7 +4,7 @@ package dev.weft.training.job.control;
  * Knows whether a job must end, because it was stopped or its interval is over, and for how long it may then still wait
  * for each kind of work. All times are in milliseconds.
  */
-final class Curfew {
+public final class Curfew {
     /** A job whose interval is shorter than its start may overrun by this much, so that it trains at all. */
     private static final long FIRST_ITERATION_MILLIS = 20_000;
 
@@ -20,15 +20,15 @@ final class Curfew {
     private long watchedAt;
     private long scannedMillis;
 
-    Curfew(long deadline) {
+    public Curfew(long deadline) {
         this.deadline = deadline;
     }
 
-    void stop() {
+    public void stop() {
         stopped = true;
     }
 
-    boolean hasBegun(long now) {
+    public boolean hasBegun(long now) {
         return stopped || now >= deadline;
     }
 
@@ -41,7 +41,7 @@ final class Curfew {
         return patience().nodesMillis;
     }
 
-    void watch(DriverEvent.Watched latest, long now) {
+    public void watch(DriverEvent.Watched latest, long now) {
         if (work.scanning() && hasBegun(watchedAt)) {
             scannedMillis += now - watchedAt;
         }
@@ -50,18 +50,18 @@ final class Curfew {
     }
 
     /** Notes that the work that was being watched has been cancelled, and so says nothing about what follows it. */
-    void forgetWork() {
+    public void forgetWork() {
         work = new DriverEvent.Watched(false, false);
     }
 
     /** Whether to give up the work on held-out rows. Scoring that gets on is always waited for, since its rows are few. */
-    boolean cutsJudgingShort() {
+    public boolean cutsJudgingShort() {
         return (work.stalled() && (stopped || work.scanning()))
                 || (work.scanning() && scannedMillis > patience().scanningMillis);
     }
 
     /** For how long the judging of the result may keep failing. */
-    long patienceWithFailures() {
+    public long patienceWithFailures() {
         return patience().failingMillis;
     }
 

@@ -72,6 +72,8 @@ public final class GrantPolicy {
     private double recentIterations;
     private double iterationMillis;
     private double quickestMillis;
+    private double latestMillis = Double.POSITIVE_INFINITY;
+    private double lesserOfTwoMillis = Double.POSITIVE_INFINITY;
     private boolean commitAtOnce;
     private boolean holdingBack;
 
@@ -109,7 +111,7 @@ public final class GrantPolicy {
         while (granted < Math.min(end, Math.min(fed, finished + slack + iterationsAhead(now)))) {
             long next = granted + 1;
             begunAt = granted == finished ? now : begunAt;
-            if (next > 0 && expectedEndOf(next, now) >= deadline) {
+            if (next > 0 && expectedEndOf(next, now) >= deadline && isDeadlineNear(next, now)) {
                 end = next;
             }
             if (next == 0 || next == end || next % validateEvery == 0 || isCommitDue(next, fed, now)) {
@@ -162,6 +164,9 @@ public final class GrantPolicy {
             double remembered = Math.exp(-(now - finishedAt) / SPEED_MEMORY);
             recentMillis = recentMillis * remembered + (now - finishedAt);
             recentIterations = recentIterations * remembered + (iteration - finished);
+            double each = (double) (now - begunAt) / (iteration - finished);
+            lesserOfTwoMillis = Math.min(latestMillis, each);
+            latestMillis = each;
             earlierMillis = iterationMillis;
             iterationMillis = Math.max(1, recentMillis) / recentIterations;
             quickestMillis = quickestMillis == 0 ? iterationMillis : Math.min(quickestMillis, iterationMillis);
@@ -214,6 +219,11 @@ public final class GrantPolicy {
         double each = iterationMillis == 0 && plannedMillis >= LONG_ITERATION ? plannedMillis : iterationMillis;
         long begun = each < LONG_ITERATION ? now : Math.max(begunAt, now - (long) each);
         return begun + (long) ((iteration - finished) * each);
+    }
+
+    /** One long wait stretches the average for a while. The end is fixed for good, so the last two measurements must bear it out. */
+    private boolean isDeadlineNear(long iteration, long now) {
+        return deadline - now <= Math.max(TIME_AHEAD, PLAN_ERROR * lesserOfTwoMillis * (iteration - finished));
     }
 
     private long iterationsAhead(long now) {

@@ -6,6 +6,7 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.SamplingTally;
+import dev.weft.training.job.control.ActivityWatch;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobGoal;

@@ -215,6 +215,7 @@ public final class Drivers implements AutoCloseable {
 
     private Driver driverOf(Job job) {
         return job.trial()
+                .filter(_ -> job.trainsTrial())
                 .map(trial -> searches.get(trial.search()))
                 .map(search -> new Driver(cluster, store, search::feedOf, search.validator(), clusterPlanner, job))
                 .orElseGet(() -> new Driver(cluster, store, feeds::open, validator, clusterPlanner, job));

@@ -1,5 +1,6 @@
 package dev.weft.training.job.driver;
 
+import dev.weft.training.job.control.ActivityWatch;
 import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;

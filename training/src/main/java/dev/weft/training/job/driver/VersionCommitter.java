@@ -13,6 +13,7 @@ import dev.weft.store.StoredFile;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.control.DriverCommand.Commit;
 import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.publish.VersionGate;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ValidationOptions;
@@ -120,7 +121,8 @@ final class VersionCommitter {
         // The conditions make up for a stale snapshot, so the first try can do without a round trip.
         Snapshot snapshot = cluster.catalog().latest();
         for (int round = 1; round <= ROUNDS_MAX; round++) {
-            cluster.membership().probeMajority(snapshot);
+            new VersionGate(cluster, store).admit(snapshot, record(commit, manifest));
+            // The record is dated after the wait for the majority.
             Version version = record(commit, manifest).measured(smoothedLoss, trend, heldOut);
             if (cluster.catalog()
                     .commit(transactionFor(snapshot, commit, version, counts, lease))

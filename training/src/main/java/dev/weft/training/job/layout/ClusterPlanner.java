@@ -117,12 +117,21 @@ public final class ClusterPlanner {
         return nodes > 0 ? geometry.withNodes(nodes) : geometry;
     }
 
-    /** Refuses what could not be trained even with every member up. */
+    /**
+     * Refuses what could not be trained even with every member up.
+     *
+     * @throws ClusterException if that depends on a member that is down, or is being drained
+     */
     public void checkTrainable(Model model, int nodes) {
-        if (machineCount(computingMembers()) < Jobs.MACHINES_PER_BLOCK_MIN) {
+        if (machineCount(membership.members().stream().filter(Member::computes)) < Jobs.MACHINES_PER_BLOCK_MIN) {
             throw ModelException.invalid(
                     "Training needs two machines, since every version is stored on two; this cluster has only one");
         }
+        if (machineCount(computingMembers()) < Jobs.MACHINES_PER_BLOCK_MIN) {
+            throw new ClusterException(
+                    "Training needs two machines that are not being drained, since every version is stored on two");
+        }
+        boolean allWereUp = areAllUp();
         try {
             PlanningWatchdog.patiently(PlanningWatchdog.STATEMENT_TIME_MAX, () -> {
                 Planner.requireFitFrom(
@@ -134,6 +143,10 @@ public final class ClusterPlanner {
                 return model;
             });
         } catch (ModelTooLargeException e) {
+            if (!allWereUp || !areAllUp()) {
+                throw new ClusterException(
+                        "The model does not fit on the nodes that are up, and the memory of the others is not known; this can be retried once they are back");
+            }
             long forChecks = Scorer.bytesBorrowedByChecksOf(model);
             String beside = forChecks == 0
                     ? ""
@@ -390,6 +403,10 @@ public final class ClusterPlanner {
                                         capacity)))
                         .stream())
                 .toList();
+    }
+
+    private boolean areAllUp() {
+        return candidates().size() == computingMembers().count();
     }
 
     private Stream<Member> computingMembers() {

@@ -38,6 +38,9 @@ final class HoldoutReview {
     /** The losses of one version on two samples of like rows seldom differ by a larger share. */
     private static final double SAMPLES_DIFFER_BY = 0.15;
 
+    /** The losses of two versions on the same rows. */
+    private record Losses(float ofResult, float ofRival) {}
+
     private final Store store;
     private final Validator validator;
     private final Snapshot snapshot;
@@ -77,12 +80,17 @@ final class HoldoutReview {
         }
         Version result = verdict.result().orElseThrow();
         FileRef tonight = result.heldOut().orElseThrow().rows();
-        Optional<Version> published =
-                Versions.published(snapshot, model).filter(version -> isTrainedAndWhole(version, store));
+        Optional<Version> published = Versions.published(snapshot, model).filter(version -> !version.isUntrained());
         for (Version rival :
                 Stream.concat(own.stream(), published.stream()).distinct().toList()) {
-            float loss = lossTonight(result, tonight);
-            float toBeat = lossOfRival(rival, tonight);
+            Optional<Losses> losses = DamageProbe.whatIsLost(rival, store).isPresent()
+                    ? againstRecordOf(rival, result)
+                    : Optional.of(new Losses(lossTonight(result, tonight), lossOfRival(rival, tonight)));
+            if (losses.isEmpty()) {
+                return nothingToCompareWith(rival, result);
+            }
+            float loss = losses.get().ofResult;
+            float toBeat = losses.get().ofRival;
             if (loss >= toBeat) {
                 return withheld(
                         result,
@@ -96,10 +104,6 @@ final class HoldoutReview {
             }
         }
         return verdict;
-    }
-
-    static boolean isTrainedAndWhole(Version version, Store store) {
-        return !version.isUntrained() && DamageProbe.whatIsLost(version, store).isEmpty();
     }
 
     private HoldoutVerdict verdictOn(Version result) {
@@ -179,17 +183,54 @@ final class HoldoutReview {
         }
         Version published = incumbent.get();
         if (DamageProbe.whatIsLost(published, store).isPresent()) {
-            return withheld(
-                    result,
-                    "The published version, %d, is lost, so there is nothing to compare with"
-                            .formatted(published.number()));
+            return againstRecordOf(published, result)
+                    .map(losses -> concluded(
+                            result,
+                            published,
+                            losses,
+                            compare(
+                                    result,
+                                    losses.ofResult,
+                                    published,
+                                    losses.ofRival,
+                                    "the held-out rows kept with the published version, whose weights are lost")))
+                    .orElseGet(() -> nothingToCompareWith(published, result));
         }
-        float loss = lossTonight(result, tonight);
-        float publishedLoss = lossOfRival(published, tonight);
-        float decline = published.standing().declineAfter(publishedLoss, loss);
-        return compare(result, loss, published, publishedLoss, "tonight's held-out rows")
-                .or(() -> compareOnEarlierRows(result, published, publishedLoss))
-                .or(() -> loss > publishedLoss ? objectionToDecline(result, decline) : Optional.empty())
+        var losses = new Losses(lossTonight(result, tonight), lossOfRival(published, tonight));
+        return concluded(
+                result,
+                published,
+                losses,
+                compare(result, losses.ofResult, published, losses.ofRival, "tonight's held-out rows")
+                        .or(() -> compareOnEarlierRows(result, published, losses.ofRival)));
+    }
+
+    /** A lost version cannot be scored, but it has recorded its loss on the rows kept with it, unless that was measured otherwise. */
+    private Optional<Losses> againstRecordOf(Version lost, Version result) {
+        TrainingRecipe earlier = Versions.recipeOf(snapshot, model, lost);
+        var weights = model.options().classWeights();
+        boolean measuredAlike = !lost.standing().refitted()
+                && weights.equals(earlier.model().options().classWeights())
+                && (weights.isEmpty() || earlier.source().isOfThisRelease());
+        return lost.heldOut()
+                .flatMap(Version.HeldOut::loss)
+                .filter(_ -> measuredAlike)
+                .flatMap(recorded -> validator
+                        .rowsKeptWith(lost, earlier, lease)
+                        .map(rows -> new Losses(loss(result, rows), recorded)));
+    }
+
+    private static HoldoutVerdict nothingToCompareWith(Version lost, Version result) {
+        return withheld(
+                result,
+                "Version %d is lost, and has recorded no loss to compare with; ALTER MODEL can PUBLISH version %d"
+                        .formatted(lost.number(), result.number()));
+    }
+
+    private HoldoutVerdict concluded(Version result, Version published, Losses losses, Optional<String> objection) {
+        float decline = published.standing().declineAfter(losses.ofRival, losses.ofResult);
+        return objection
+                .or(() -> losses.ofResult > losses.ofRival ? objectionToDecline(result, decline) : Optional.empty())
                 .map(reason -> withheld(result.judged(standing -> standing.withDecline(0)), reason))
                 .orElseGet(() -> new HoldoutVerdict(
                         Optional.of(result.judged(standing -> standing.withDecline(decline))), Optional.empty()));

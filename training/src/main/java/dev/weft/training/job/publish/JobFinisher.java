@@ -17,7 +17,6 @@ import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.Version;
-import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import java.util.Optional;
 
@@ -34,7 +33,9 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         /** The catalog changed meanwhile, and the job is still to be ended. */
         OVERTAKEN,
         /** The job's last version lost its files before it was judged. A new attempt must compute it again, or fail. */
-        RESULT_LOST
+        RESULT_LOST,
+        /** The latest version of a searched model is lost. It must be computed again, since the best trial has to beat it. */
+        RIVAL_LOST
     }
 
     /**
@@ -47,6 +48,18 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         Model model = current.recipe().orElseThrow().model();
         if (error.isPresent() || Versions.latest(snapshot, model).isEmpty()) {
             return commit(Jobs.end(snapshot, run, error, cluster.catalog().now()));
+        }
+        Optional<String> unmended = Versions.latest(snapshot, model)
+                .filter(latest -> !current.hasMade(latest) && !mayComputeAgain(current) && !current.trainsTrial())
+                .flatMap(latest -> DamageProbe.whatIsKnownLost(latest, store))
+                .map(loss -> notComputedAgain(loss, model));
+        if (unmended.isPresent()) {
+            return commit(Jobs.end(
+                    Transaction.on(snapshot),
+                    run,
+                    unmended.filter(_ -> !current.stopping()),
+                    new HoldoutVerdict(Optional.empty(), unmended),
+                    cluster.catalog().now()));
         }
         if (model.options().validation().isEmpty()) {
             // This needs no pin: the record commits only if the model's versions are still those of the snapshot.
@@ -86,7 +99,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             }
             Transaction.Builder transaction = open.lease().guardAndEnd(pin.guard(Transaction.on(now)));
             if (verdict.result().flatMap(Version::origin).isPresent()) {
-                cluster.membership().probeMajority(now);
+                new VersionGate(cluster, store).admit(now, verdict.result().orElseThrow());
                 transaction.requireUnchangedUnder(Member.PREFIX);
             }
             return commit(
@@ -99,31 +112,34 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
      *
      * @param pin at which the search has no more trials to run
      * @param best the leading trial's best version
+     * @param judging false if there is no more time for that. The trial is then committed as withheld
      */
-    public Outcome finishSearch(PinnedSnapshot pin, Job search, Version best) {
+    public Outcome finishSearch(PinnedSnapshot pin, Job search, Version best, boolean judging) {
         Snapshot snapshot = pin.snapshot();
-        Optional<String> loss = DamageProbe.whatIsLost(best, store);
+        var run = new RunId(search.id(), search.attempt());
+        Optional<String> loss = DamageProbe.whatIsUnreadable(best, store);
         if (loss.isPresent()) {
             return mayComputeAgain(search)
                     ? Outcome.RESULT_LOST
-                    : finishUnjudged(
-                            new RunId(search.id(), search.attempt()), loss.map("The best trial is lost. "::concat));
+                    : finishUnjudged(run, loss.map("The best trial is lost. "::concat));
         }
         Job job = Searches.decided(search);
         Model model = job.recipe().orElseThrow().model();
         var content = new SharedContent(store);
-        // The trial committed these files with two copies. A stop cannot wait for a repair, and must not throw them
-        // away.
-        if (!search.stopping()) {
-            content.requireTwoCopies(best);
+        Optional<Version> own = Searches.rivalOf(snapshot, search);
+        Optional<String> lossOfOwn = own.flatMap(version -> DamageProbe.whatIsUnreadable(version, store));
+        if (lossOfOwn.isPresent()) {
+            return mayComputeAgain(search)
+                    ? Outcome.RIVAL_LOST
+                    : finishUnjudged(run, Optional.of(notComputedAgain(lossOfOwn.get(), model)));
         }
         try (OpenLease open = store.openLease("the best trial of model " + model.name())) {
             Version adopted = content.adopted(snapshot, model, best, job.id(), open.lease());
-            Optional<Version> own = Versions.latest(snapshot, model)
-                    .map(_ -> Versions.get(snapshot, model, VersionSelector.LATEST))
-                    .filter(version -> HoldoutReview.isTrainedAndWhole(version, store));
-            HoldoutVerdict verdict =
-                    new HoldoutReview(store, validator, snapshot, job, adopted, open.lease()).verdictOnTrial(own);
+            HoldoutVerdict verdict = judging
+                    ? new HoldoutReview(store, validator, snapshot, job, adopted, open.lease()).verdictOnTrial(own)
+                    : new HoldoutVerdict(
+                            Optional.of(adopted),
+                            Optional.of("The search had to end before its best trial was judged"));
             Optional<Version> undoing = own.filter(_ -> Searches.isObjectedTo(snapshot, job, verdict))
                     .map(version -> content.restoredAfter(
                             adopted.number(),
@@ -132,11 +148,18 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                             version,
                             job.id(),
                             open.lease()));
-            cluster.membership().probeMajority(snapshot);
+            var gate = new VersionGate(cluster, store);
+            gate.admit(snapshot, adopted);
+            undoing.ifPresent(version -> gate.admit(snapshot, version));
             Transaction.Builder transaction = open.lease().guardAndEnd(pin.guard(Transaction.on(snapshot)));
             return commit(Searches.end(
                     transaction, job, verdict, undoing, cluster.catalog().now()));
         }
+    }
+
+    private static String notComputedAgain(String loss, Model model) {
+        return "%s, and the job had to end before that was computed again; TRAIN MODEL %s TO VERSION 0 does that"
+                .formatted(loss, model.name());
     }
 
     private Optional<String> whatIsLostOfResult(Snapshot snapshot, Job job) {
@@ -153,14 +176,11 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
     /** Ends the job where it is, without publishing it, for when there is no more time to wait for {@link #finish}. */
     public Outcome finishUnjudged(RunId run, Optional<String> error) {
         Snapshot snapshot = cluster.catalog().snapshot();
-        boolean needsJudging = Jobs.current(snapshot, run)
-                .recipe()
-                .orElseThrow()
-                .model()
-                .options()
-                .validation()
-                .isPresent();
-        var objection = Optional.of(needsJudging ? HoldoutReview.NOT_SCORED : OUT_OF_REACH);
+        Job job = Jobs.current(snapshot, run);
+        Model model = job.recipe().orElseThrow().model();
+        Optional<String> objection = Versions.latest(snapshot, model)
+                .filter(job::hasMade)
+                .map(_ -> model.options().validation().isPresent() ? HoldoutReview.NOT_SCORED : OUT_OF_REACH);
         return commit(Jobs.end(
                 Transaction.on(snapshot),
                 run,

@@ -1,8 +1,6 @@
 package dev.weft.training.job.publish;
 
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.cluster.membership.Member;
 import dev.weft.language.network.Optimization;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -15,18 +13,20 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.version.CoverageCheck;
 import dev.weft.training.version.DamageProbe;
+import dev.weft.training.version.FileCopies;
 import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.Versions;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 
 /** Makes the records of new versions that share their blocks with old ones. The caller keeps the old ones pinned. */
 public record SharedContent(Store store) {
-    private static final CopyPlacement MANIFEST =
+    private static final CopyPlacement THREE_COPIES =
             new CopyPlacement(Version.SAFE_COPIES, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
 
     /**
@@ -55,7 +55,7 @@ public record SharedContent(Store store) {
 
     /** The same, to follow a version that is committed along with it. */
     Version restoredAfter(long parent, Snapshot snapshot, Model model, Version original, long job, Lease lease) {
-        requireTwoCopies(original);
+        DamageProbe.requireReadable(original, store);
         long number = numberAfter(parent, model, original);
         VersionManifest content = VersionManifest.read(store, original.manifest());
         requireFitFor(number, model, original, content);
@@ -87,7 +87,7 @@ public record SharedContent(Store store) {
 
     /**
      * The next version of a model, with the content of a trial's. It keeps its number unless the model is beyond that, so that
-     * training goes on from it as it would have in the trial. The caller sees to its copies.
+     * training goes on from it as it would have in the trial.
      *
      * @param model with the trial's options
      */
@@ -118,31 +118,31 @@ public record SharedContent(Store store) {
         }
     }
 
-    private Version recorded(Version version, VersionManifest content, int copiesOfState, Lease lease) {
-        StoredFile manifest = store.writeManifest(lease, MANIFEST, content.toManifest());
-        return version.withFiles(
-                manifest.ref(),
-                Math.min(copiesOfState, Set.copyOf(manifest.machines()).size()));
-    }
-
     /**
-     * Refuses unless each file is on two machines, as a new version's must be. A disk may have been lost since the old
-     * version was committed.
+     * Writes the version's manifest. A file that is on only one machine that is up is first written again, since its repair may be
+     * a day away.
+     *
+     * @param copiesOfState as recorded. A file that is being moved has more for a while, which do not count
      */
-    public void requireTwoCopies(Version original) {
-        DamageProbe.whatIsLost(original, store).ifPresent(loss -> {
-            throw new ModelException(ModelException.Reason.LOST, loss);
-        });
-        List<FileRef> files =
-                new ArrayList<>(VersionManifest.read(store, original.manifest()).stateFiles());
-        files.add(original.manifest());
-        for (List<Member> holders : store.locate(files).values()) {
-            if (holders.stream().map(Member::machine).distinct().count() < Jobs.MACHINES_PER_BLOCK_MIN) {
-                throw new ClusterException(
-                        "A part of version %d is on only one machine that is up; try again once it is repaired, or its other holder is back"
-                                .formatted(original.number()));
+    private Version recorded(Version version, VersionManifest content, int copiesOfState, Lease lease) {
+        int fewest = Math.max(copiesOfState, Jobs.MACHINES_PER_BLOCK_MIN);
+        Set<FileRef> runs = Set.copyOf(content.runFiles());
+        Map<FileRef, FileRef> rewritten = new HashMap<>();
+        for (var counted : FileCopies.count(store, content.stateFiles()).entrySet()) {
+            FileRef file = counted.getKey();
+            int copies = counted.getValue();
+            if (copies < Jobs.MACHINES_PER_BLOCK_MIN) {
+                StoredFile copy = FileCopies.rewrite(
+                        store, file, runs.contains(file) ? THREE_COPIES : CopyPlacement.modelVersion(), lease);
+                rewritten.put(file, copy.ref());
+                copies = copy.machines().size();
             }
+            fewest = Math.min(fewest, copies);
         }
+        StoredFile manifest =
+                store.writeManifest(lease, THREE_COPIES, content.in(rewritten).toManifest());
+        return version.withFiles(
+                manifest.ref(), Math.min(fewest, manifest.machines().size()));
     }
 
     /**
@@ -160,7 +160,7 @@ public record SharedContent(Store store) {
                 return version.number() >= lastIteration
                         ? history
                         : history.followedByGap(
-                                latest.manifest(), version.number() + 1, lastIteration, store, lease, MANIFEST);
+                                latest.manifest(), version.number() + 1, lastIteration, store, lease, THREE_COPIES);
             } catch (LostFileException _) {
                 // An older version has the history up to there.
             }

@@ -26,7 +26,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
-/** What a user can do with a model's versions, on any gateway. None of it copies a block. */
+/** What a user can do with a model's versions, on any gateway. */
 public record VersionCommands(ClusterNode cluster, Store store) {
     /** Commits an old version's content as the next version, and publishes that. */
     public void restore(ModelRef wanted, VersionSelector selector) {
@@ -56,7 +56,7 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                                 Version.NO_JOB,
                                 open.lease());
                 cluster.catalog().update(snapshot -> {
-                    cluster.membership().probeMajority(snapshot);
+                    new VersionGate(cluster, store).admit(snapshot, restored);
                     var change = ModelChanges.restore(
                             snapshot,
                             ModelRef.to(model).get(snapshot),
@@ -96,7 +96,7 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             }
             Version original = Versions.get(pin.snapshot(), model, selector);
             TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
-            new SharedContent(store).requireTwoCopies(original);
+            DamageProbe.requireReadable(original, store);
             // Early stopping counts on in the clone, which therefore needs the best version too. If that is lost, the
             // clone says so when it stops.
             Optional<HoldoutTrend> trend = original.trend()
@@ -108,11 +108,12 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                     .flatMap(known -> Versions.find(pin.snapshot(), model, known.bestVersion()))
                     .filter(version -> DamageProbe.whatIsLost(version, store).isEmpty())
                     .map(version -> version.clonedFrom(model.name(), version.trend()));
-            best.ifPresent(new SharedContent(store)::requireTwoCopies);
             Version first = original.clonedFrom(model.name(), trend).endingJob();
 
             return cluster.catalog().update(snapshot -> {
-                cluster.membership().probeMajority(snapshot);
+                var gate = new VersionGate(cluster, store);
+                best.ifPresent(version -> gate.admit(snapshot, version));
+                gate.admit(snapshot, first);
                 return complete.apply(
                                 ModelChanges.createClone(snapshot, clone, recipe, best, first.asOf(Instant.now())))
                         .build();
@@ -162,9 +163,7 @@ public record VersionCommands(ClusterNode cluster, Store store) {
     private void requireReadable(Model model, long number) {
         try (PinnedSnapshot pin = store.pin()) {
             Version version = Versions.get(pin.snapshot(), model, new VersionSelector.Numbered(number));
-            DamageProbe.whatIsLost(version, store).ifPresent(loss -> {
-                throw new ModelException(ModelException.Reason.LOST, loss);
-            });
+            DamageProbe.requireReadable(version, store);
         }
     }
 }

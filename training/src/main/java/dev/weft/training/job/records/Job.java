@@ -70,7 +70,14 @@ public record Job(
             Optional<String> unpublishedBecause) {}
 
     /** Names a trial, and its place among those that run side by side. */
-    public record TrialOf(long search, int number, int place, int places) {}
+    public record TrialOf(long search, int number, int place, int places) {
+        /** The number of a job that trains no trial, but computes the searched model's own lost version again. */
+        static final int RIVAL = 0;
+    }
+
+    public boolean trainsTrial() {
+        return trial.filter(of -> of.number != TrialOf.RIVAL).isPresent();
+    }
 
     /** The nodes that the job should keep to, if they will do. A trial leaves the rest to those that run beside it. */
     public <T> List<T> shareOf(List<T> nodes) {

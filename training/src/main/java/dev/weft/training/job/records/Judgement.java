@@ -25,7 +25,8 @@ record Judgement(Optional<Version> result, Optional<String> objection) {
                 .map(version -> counted(version.endingJob(), job.counts()));
         Optional<String> objection = error.map(_ -> "The job failed")
                 .or(() -> result.isEmpty()
-                        ? Optional.of("The job made no version")
+                        ? Optional.of("The job made no version"
+                                + verdict.objection().map(". "::concat).orElse(""))
                         : Objections.to(result.get(), model, Versions.published(snapshot, model)))
                 .or(verdict::objection)
                 .or(() ->

@@ -1,7 +1,5 @@
 package dev.weft.training.job.records;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
@@ -41,7 +39,6 @@ public final class ModelChanges {
      * @param seen the model as it was when the version's files were written
      */
     public static Transaction.Builder startFrom(Snapshot snapshot, Model seen, TrainingRecipe recipe, Version version) {
-        checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
         requireAsSeen(snapshot, seen);
         requireUntrained(snapshot, seen);
         Transaction.Builder transaction =
@@ -87,7 +84,6 @@ public final class ModelChanges {
      */
     public static Transaction.Builder redefine(
             Snapshot snapshot, Model seen, Model next, TrainingRecipe recipe, Version version) {
-        checkState(version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN, "a file of the version has only one copy");
         requireAsSeen(snapshot, seen);
         Transaction.Builder transaction =
                 Jobs.requireIdle(Transaction.on(snapshot), seen).requireUnchangedUnder(Member.PREFIX);

@@ -1,7 +1,5 @@
 package dev.weft.training.job.records;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
 import dev.weft.cluster.catalog.Snapshot;
@@ -15,6 +13,7 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import java.time.Duration;
 import java.time.Instant;
@@ -113,6 +112,11 @@ public final class Searches {
     public static Optional<Transaction> next(Snapshot snapshot, Job job, Instant now, UnaryOperator<Model> prepare) {
         Search search = job.search().orElseThrow();
         List<Job> jobs = jobsOf(snapshot, job);
+        Optional<Job> replay =
+                jobs.stream().filter(other -> !other.trainsTrial()).findFirst();
+        if (replay.isPresent() && !replay.get().isActive()) {
+            return Optional.of(noteReplayed(snapshot, job, replay.get(), now));
+        }
         if (!jobs.stream().allMatch(Job::isActive)) {
             return Optional.of(noteEnded(snapshot, job, jobs));
         }
@@ -121,6 +125,9 @@ public final class Searches {
                     .filter(other -> !other.stopping())
                     .findFirst()
                     .map(other -> Jobs.askToStop(snapshot, other.id()));
+        }
+        if (replay.isPresent()) {
+            return Optional.empty();
         }
         Optional<Duration> left = job.terms().deadline().map(deadline -> Duration.between(now, deadline));
         boolean late = left.filter(time -> !time.isPositive()).isPresent();
@@ -156,27 +163,42 @@ public final class Searches {
             return rewrite(Transaction.on(snapshot), job, search.with(trial.failed(String.valueOf(e.getMessage()))))
                     .build();
         }
-        Job.Terms whole = job.terms();
         int batchSize = model.options().batchSize();
+        OptionalLong target = rowsOf(job).stream()
+                .map(rows -> trial.repeatsUpTo().orElse(Math.ceilDiv(search.rowsOfRound(rows), batchSize)))
+                .findFirst();
+        Optional<Instant> deadline = search.turn()
+                .map(turn -> Comparators.max(
+                        now,
+                        Comparators.min(now.plus(turn), job.terms().deadline().orElseThrow())));
+        var place = new Job.TrialOf(
+                job.id(), trial.number(), freePlace(snapshot, job), Math.min(search.entrants(), Search.PLACES));
+        return withJob(snapshot, job, model, target, deadline, place, now);
+    }
+
+    private static Transaction withJob(
+            Snapshot snapshot,
+            Job job,
+            Model model,
+            OptionalLong target,
+            Optional<Instant> deadline,
+            Job.TrialOf place,
+            Instant now) {
+        Job.Terms whole = job.terms();
         long start = Versions.latestNumber(snapshot, model);
         var terms = new Job.Terms(
                 whole.model(),
-                batchSize,
+                model.options().batchSize(),
                 start,
-                rowsOf(job).stream()
-                        .map(rows -> trial.repeatsUpTo().orElse(Math.ceilDiv(search.rowsOfRound(rows), batchSize)))
-                        .findFirst(),
-                search.turn()
-                        .map(turn -> Comparators.max(
-                                now,
-                                Comparators.min(now.plus(turn), whole.deadline().orElseThrow()))),
+                target,
+                deadline,
                 whole.commitEvery(),
                 whole.nodes(),
                 true,
                 whole.user(),
                 whole.queryId(),
                 now);
-        var ofTheTrial = new Job(
+        var started = new Job(
                 Jobs.nextId(snapshot),
                 terms,
                 0,
@@ -185,15 +207,10 @@ public final class Searches {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
-                Optional.of(new Job.TrialOf(
-                        job.id(),
-                        trial.number(),
-                        freePlace(snapshot, job),
-                        Math.min(search.entrants(), Search.PLACES))));
-        return Jobs.put(
-                        rewrite(Transaction.on(snapshot), job, search).requireAbsent(Jobs.key(ofTheTrial.id())),
-                        ofTheTrial)
-                .build();
+                Optional.of(place));
+        Transaction.Builder change =
+                rewrite(Transaction.on(snapshot), job, job.search().orElseThrow());
+        return Jobs.put(change.requireAbsent(Jobs.key(started.id())), started).build();
     }
 
     private static int freePlace(Snapshot snapshot, Job job) {
@@ -223,6 +240,36 @@ public final class Searches {
                 .map(job::counted)
                 .orElse(job);
         return rewrite(change, counted, search).build();
+    }
+
+    /** The model's own latest version, if it is trained. The best trial must beat it. */
+    public static Optional<Version> rivalOf(Snapshot snapshot, Job job) {
+        Model model = job.recipe().orElseThrow().model();
+        return Versions.latest(snapshot, model)
+                .map(_ -> Versions.get(snapshot, model, VersionSelector.LATEST))
+                .filter(version -> !version.isUntrained());
+    }
+
+    /** Starts a job of no iterations on the model itself, which computes its lost version again. No trial may be running. */
+    public static Transaction replayRival(Snapshot snapshot, Job job, Instant now) {
+        Job.Terms whole = job.terms();
+        return withJob(
+                snapshot,
+                job,
+                job.recipe().orElseThrow().model(),
+                OptionalLong.of(whole.startVersion()),
+                whole.deadline(),
+                new Job.TrialOf(job.id(), Job.TrialOf.RIVAL, 0, 1),
+                now);
+    }
+
+    private static Transaction noteReplayed(Snapshot snapshot, Job job, Job replay, Instant now) {
+        Optional<String> error = replay.ending().orElseThrow().error();
+        return error.isPresent()
+                ? Jobs.end(Transaction.on(snapshot), job, error, HoldoutVerdict.NONE, Optional.empty(), now)
+                : rewrite(Transaction.on(snapshot), job, job.search().orElseThrow())
+                        .delete(Jobs.key(replay.id()))
+                        .build();
     }
 
     /** Has the leader compute its best version again, whose files are lost. */
@@ -257,10 +304,6 @@ public final class Searches {
      */
     public static Transaction end(
             Transaction.Builder change, Job decided, HoldoutVerdict verdict, Optional<Version> undoing, Instant now) {
-        checkState(
-                Stream.concat(verdict.result().stream(), undoing.stream())
-                        .allMatch(version -> version.minCopies() >= Jobs.MACHINES_PER_BLOCK_MIN),
-                "a file of the version has only one copy");
         if (undoing.isEmpty()) {
             Models.put(change, decided.recipe().orElseThrow().model());
         }

@@ -85,7 +85,7 @@ public record Trial(
                 Optional.of(Ascii.truncate(reason, ERROR_LENGTH_MAX, "...")));
     }
 
-    /** This trial, with what its kept versions show. */
+    /** This trial, with what its kept versions show. One that is repeated keeps its score, however far it gets, and so its lead. */
     public Trial measuredBy(List<Version> versions) {
         if (versions.isEmpty()) {
             return this;
@@ -98,6 +98,12 @@ public record Trial(
                         .map(loss -> new Score(version.number(), loss, version.fingerprint()))
                         .stream())
                 .min(Comparator.comparingDouble(Score::loss));
-        return new Trial(number, options, state, versions.getLast().number(), lowest, error);
+        return new Trial(
+                number,
+                options,
+                state,
+                versions.getLast().number(),
+                repeatsUpTo().isPresent() ? best : lowest,
+                error);
     }
 }

@@ -2,8 +2,10 @@ package dev.weft.training.job.search;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Interrupts;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.FileRef;
@@ -28,6 +30,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FeedSpec;
+import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -68,10 +71,12 @@ public final class SearchDriver implements AutoCloseable {
     private final ClusterPlanner planner;
     private final RunId run;
     private final SharedInputs inputs;
+    private final SearchCurfew curfew;
     private final BackgroundLoop loop;
     private volatile Optional<String> trouble = Optional.empty();
     private volatile boolean closed;
     private int failures;
+    private boolean judging = true;
 
     public SearchDriver(
             ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner planner, Job job) {
@@ -82,6 +87,12 @@ public final class SearchDriver implements AutoCloseable {
         this.validator = new SharedInputs.SharedRows(
                 validator, () -> recorded().flatMap(Job::search).flatMap(Search::heldOut));
         this.inputs = new SharedInputs(job, store, feeds, planner);
+        this.curfew = new SearchCurfew(
+                cluster.clock(),
+                job.terms()
+                        .deadline()
+                        .map(end -> Duration.between(cluster.catalog().now(), end)),
+                this::isStopping);
         this.loop = BackgroundLoop.start("job-search", () -> trouble.isPresent() ? RETRY_PAUSE : TICK, this::advance);
     }
 
@@ -100,6 +111,10 @@ public final class SearchDriver implements AutoCloseable {
         Optional<Job> job = recorded();
         if (trouble.isPresent() || job.isEmpty()) {
             return trouble.map(JobStatus::stalled).orElse(JobStatus.busy("ending"));
+        }
+        Optional<JobStatus> ending = curfew.status();
+        if (ending.isPresent()) {
+            return ending.get();
         }
         List<JobStatus> trials = new ArrayList<>();
         long rows = 0;
@@ -136,6 +151,10 @@ public final class SearchDriver implements AutoCloseable {
         return Jobs.find(cluster.catalog().latest(), run.job()).filter(Job::isActive);
     }
 
+    private boolean isStopping() {
+        return recorded().filter(Job::stopping).isPresent();
+    }
+
     private void advance() {
         boolean allWereUp = cluster.membership().areAllAlive();
         try {
@@ -144,31 +163,40 @@ public final class SearchDriver implements AutoCloseable {
                 more = step();
                 trouble = Optional.empty();
                 failures = 0;
+                curfew.forgetFailures();
             }
         } catch (FencedException _) {
             // The search has ended.
         } catch (RuntimeException | StackOverflowError e) {
             if (!closed) {
-                setBack(Diagnosis.of(e), allWereUp && cluster.membership().areAllAlive());
+                setBack(e, allWereUp && cluster.membership().areAllAlive());
             }
         }
     }
 
-    /** A fault of the cluster is waited out, unless a user waits for the search to stop. */
-    private void setBack(Diagnosis diagnosis, boolean allAreUp) {
+    /** A fault of the cluster is waited out, unless the search must end. Then it tries once more to keep its best trial, unjudged. */
+    private void setBack(Throwable failure, boolean allAreUp) {
+        Diagnosis diagnosis = Diagnosis.of(failure);
         if (!trouble.equals(Optional.of(diagnosis.reason()))) {
             LOG.info("Job %d has a setback: %s", run.job(), diagnosis.reason());
         }
         trouble = Optional.of(diagnosis.reason());
-        boolean stopping = recorded().filter(Job::stopping).isPresent();
+        if (failure instanceof CatalogUnavailable) {
+            // Time without a catalog does not count: the search could not have ended in it either way.
+            curfew.forgetFailures();
+            return;
+        }
+        boolean overdue = curfew.failed();
         boolean hopeless = switch (diagnosis.outlook()) {
-            case FINAL, LOST -> true;
-            case SUSPECT -> (allAreUp || stopping) && ++failures >= Diagnosis.RECURRENCES_MAX;
-            case PASSING -> stopping && ++failures >= Diagnosis.RECURRENCES_MAX;
+            case FINAL -> true;
+            case LOST -> ++failures >= Diagnosis.RECURRENCES_MAX;
+            case SUSPECT -> allAreUp && ++failures >= Diagnosis.RECURRENCES_MAX;
+            case PASSING -> false;
         };
-        if (hopeless) {
+        if (hopeless || (overdue && !judging)) {
             finisher().finishUnjudged(run, trouble);
         }
+        judging &= !overdue;
     }
 
     /** Returns whether there may be more to do at once. */
@@ -179,6 +207,18 @@ public final class SearchDriver implements AutoCloseable {
         if (search.heldOut().isEmpty()) {
             scan(job);
             return false;
+        }
+        if (search.entrants() == 0
+                && !job.stopping()
+                && Searches.jobsOf(snapshot, job).isEmpty()
+                && Searches.rivalOf(snapshot, job)
+                        .flatMap(rival -> DamageProbe.whatIsKnownLost(rival, store))
+                        .isPresent()) {
+            // At its end, a timed search would have no time for this.
+            return cluster.catalog()
+                    .commit(Searches.replayRival(
+                            snapshot, job, cluster.catalog().now()))
+                    .committed();
         }
         Optional<Transaction> next =
                 Searches.next(snapshot, job, cluster.catalog().now(), trial -> prepared(job, trial));
@@ -195,7 +235,7 @@ public final class SearchDriver implements AutoCloseable {
 
     /** Samples the source and draws the held-out rows, at the same time. A search that is over before that has no trials. */
     private void scan(Job job) {
-        BooleanSupplier over = () -> recorded().filter(Job::stopping).isPresent()
+        BooleanSupplier over = () -> isStopping()
                 || job.terms()
                         .deadline()
                         .filter(end ->
@@ -254,7 +294,14 @@ public final class SearchDriver implements AutoCloseable {
                         "keep_jobs",
                         JOBS_KEPT)));
         model.requireRoomForProgram();
-        planner.checkTrainable(model, job.terms().nodes());
+        try {
+            planner.checkTrainable(model, job.terms().nodes());
+        } catch (ClusterException e) {
+            // A timed search cannot wait with all its trials. This one stalls by itself, until its turn is over.
+            if (job.terms().deadline().isEmpty()) {
+                throw e;
+            }
+        }
         return model;
     }
 
@@ -282,12 +329,27 @@ public final class SearchDriver implements AutoCloseable {
 
     private void commit(PinnedSnapshot pin, Job job, Trial best) {
         Snapshot snapshot = pin.snapshot();
-        Version ofTheTrial = Searches.versionsOf(snapshot, job, best).stream()
-                .filter(version -> version.number() == best.best().orElseThrow().version())
-                .findFirst()
-                .orElseThrow();
-        if (finisher().finishSearch(pin, job, ofTheTrial) == JobFinisher.Outcome.RESULT_LOST) {
-            cluster.catalog().commit(Searches.repeatLeader(snapshot, job));
+        long number = best.best().orElseThrow().version();
+        Optional<Version> kept = Searches.versionsOf(snapshot, job, best).stream()
+                .filter(version -> version.number() == number)
+                .findFirst();
+        if (kept.isEmpty()) {
+            String loss =
+                    "The best trial is lost. Version %d of trial %d lost every copy of a file, and was not computed again: %s"
+                            .formatted(number, best.number(), best.error().orElse("the search was stopped"));
+            finisher().finishUnjudged(run, Optional.of(loss));
+            return;
+        }
+        Optional<JobFinisher.Outcome> judged =
+                judging ? curfew.judge(() -> finisher().finishSearch(pin, job, kept.get(), true)) : Optional.empty();
+        judging = judged.isPresent();
+        switch (judged.orElseGet(() -> finisher().finishSearch(pin, job, kept.get(), false))) {
+            case RESULT_LOST -> cluster.catalog().commit(Searches.repeatLeader(snapshot, job));
+            case RIVAL_LOST ->
+                cluster.catalog()
+                        .commit(Searches.replayRival(
+                                snapshot, job, cluster.catalog().now()));
+            case ENDED, OVERTAKEN -> {}
         }
     }
 

@@ -22,6 +22,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.layout.ClusterPlanner;
+import dev.weft.training.job.publish.VersionGate;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Provenance;
@@ -66,7 +67,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
                     .orElse(before);
             Version version = write(model, head, file, lease).judged(standing -> standing.withFlaw(flawIn(head)));
             cluster.catalog().update(snapshot -> {
-                cluster.membership().probeMajority(snapshot);
+                new VersionGate(cluster, store).admit(snapshot, version);
                 var change = ModelChanges.startFrom(
                         snapshot, before, new TrainingRecipe(-1, model, lasting), version.asOf(Instant.now()));
                 return CatalogQuota.checked(lease.guardAndEnd(pin.guard(Provenance.add(change, model, readings))))

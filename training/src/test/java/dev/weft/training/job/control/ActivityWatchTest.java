@@ -1,9 +1,8 @@
-package dev.weft.training.job.driver;
+package dev.weft.training.job.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.base.Clock;
-import dev.weft.training.job.control.JobStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

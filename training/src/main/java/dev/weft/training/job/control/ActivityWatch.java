@@ -1,10 +1,8 @@
-package dev.weft.training.job.driver;
+package dev.weft.training.job.control;
 
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.ProgressWatch;
-import dev.weft.training.job.control.DriverEvent;
-import dev.weft.training.job.control.JobStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,7 +11,7 @@ import java.util.function.Supplier;
  * Notices that a job which is busy with something other than iterations, such as sampling its source, has come to a
  * standstill. Such work may rightly take an hour, so its duration says nothing; what counts is whether rows still move.
  */
-final class ActivityWatch {
+public final class ActivityWatch {
     private static final Duration STANDSTILL_MAX = Duration.ofSeconds(20);
 
     /** The time between two looks at a query, since reading its statistics is not free. */
@@ -27,19 +25,19 @@ final class ActivityWatch {
     private volatile Optional<String> activity = Optional.empty();
     private volatile Optional<String> stall = Optional.empty();
 
-    ActivityWatch(Clock clock) {
+    public ActivityWatch(Clock clock) {
         this.clock = clock;
         watchedTime = new WatchedTime(clock);
         progress = new ProgressWatch(watchedTime);
         nextLook = Deadline.after(Duration.ZERO, clock);
     }
 
-    <T> T during(Supplier<T> work) {
+    public <T> T during(Supplier<T> work) {
         return progress.during(work);
     }
 
     /** Looks at what the job is busy with. One thread calls this, several times a second. */
-    DriverEvent.Watched observe(JobStatus status) {
+    public DriverEvent.Watched observe(JobStatus status) {
         watchedTime.advance();
         if (status.activity().isEmpty() || !status.activity().equals(activity)) {
             stall = Optional.empty();
@@ -64,7 +62,7 @@ final class ActivityWatch {
         return new DriverEvent.Watched(scanning, stall.isPresent());
     }
 
-    JobStatus amend(JobStatus status) {
+    public JobStatus amend(JobStatus status) {
         return stall.filter(_ -> status.activity().equals(activity))
                 .map(status::withStall)
                 .orElse(status);
@@ -83,6 +81,7 @@ final class ActivityWatch {
             advancedAtNanos = clock.nanos();
         }
 
+        @SuppressWarnings("NonAtomicVolatileUpdate") // Only the observing thread writes.
         void advance() {
             long now = clock.nanos();
             nanos += Math.min(now - advancedAtNanos, STEP_MAX.toNanos());

@@ -1,0 +1,105 @@
+package dev.weft.training.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
+import dev.weft.training.job.protocol.RunId;
+import dev.weft.training.job.publish.VersionCommands;
+import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.model.ModelRef;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionSelector;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class LostVersionsTest {
+    private StagedModel staged;
+
+    @BeforeEach
+    void start(@TempDir Path directory) {
+        staged = new StagedModel(directory);
+    }
+
+    @AfterEach
+    void close() {
+        staged.close();
+    }
+
+    @Test
+    void aCorruptVersionIsNotRestored() throws IOException {
+        Version first = staged.train(0.5f);
+        staged.train(0.4f);
+        staged.corrupt(first);
+
+        assertThatThrownBy(() -> commands().restore(ModelRef.to(staged.model), new VersionSelector.Numbered(1)))
+                .hasMessageContaining("Version 1 has lost every copy");
+        assertThat(staged.published()).contains(2L);
+    }
+
+    @Test
+    void aCorruptVersionIsNotPublished() throws IOException {
+        staged.train(0.4f);
+        staged.corrupt(staged.train(0.5f));
+
+        assertThatThrownBy(() -> commands().publish(ModelRef.to(staged.model), VersionSelector.LATEST))
+                .hasMessageContaining("Version 2 has lost every copy");
+        assertThat(staged.published()).contains(1L);
+    }
+
+    @Test
+    void laterJobsAreJudgedByTheLossThatALostPublishedVersionRecorded() {
+        staged.lose(staged.train(0.5f));
+        staged.train(0.6f);
+        assertThat(staged.published()).contains(1L);
+        staged.train(0.4f);
+        assertThat(staged.published()).contains(3L);
+    }
+
+    @Test
+    void aJobWhoseTimeEndsBeforeALostVersionIsComputedFails() throws InterruptedException {
+        staged.lose(staged.train(0.5f));
+        staged.finish(staged.submit(new TrainRequest.For(Duration.ofMillis(1)), UnaryOperator.identity()));
+
+        assertThat(staged.awaitEnd().error())
+                .get()
+                .asString()
+                .contains("Version 1 has lost every copy", "TO VERSION 0");
+    }
+
+    @Test
+    void aJobThatIsStoppedBeforeThatNamesTheLoss() throws InterruptedException {
+        staged.lose(staged.train(0.5f));
+        RunId run = staged.submit(new TrainRequest.Iterations(1), UnaryOperator.identity());
+        staged.stop();
+        staged.finish(run);
+
+        assertThat(staged.awaitEnd().unpublishedBecause()).get().asString().contains("Version 1 has lost every copy");
+    }
+
+    @Test
+    void toVersionWaitsForTheJobThatComputesALostVersion(@TempDir Path scratch) {
+        staged.lose(staged.train(0.5f));
+        staged.submit(new TrainRequest.Iterations(0), UnaryOperator.identity());
+        var idle = new Member(
+                "idle", new Address("127.0.0.1", 1), "idle", "default", false, false, 1, 1, Member.State.ACTIVE);
+
+        try (ClusterNode node = staged.cluster.start(idle);
+                var service = new TrainingService(node, staged.store, null, staged, 1, null, scratch)) {
+            assertThat(service.submit(ModelRef.to(staged.model), StagedModel.request(new TrainRequest.ToVersion(0))))
+                    .isEqualTo(new TrainingService.Accepted(staged.job()));
+        }
+    }
+
+    private VersionCommands commands() {
+        return new VersionCommands(staged.gateway, staged.store);
+    }
+}
