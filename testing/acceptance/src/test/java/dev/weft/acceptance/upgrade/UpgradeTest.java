@@ -16,6 +16,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,18 +149,26 @@ final class UpgradeTest {
         assertThat(sql.rows(all)).isEqualTo(shown);
         daysAreFoundAsTheyRead(sql);
 
-        sql.execute("INSERT INTO days (id, day) VALUES (600, '2026-01-01 08:00:00')");
+        sql.execute("INSERT INTO days (id, day) VALUES (-1, '2026-01-01 08:00:00')");
         assertThat(sql.column("SELECT id FROM days WHERE day > '2026-01-01' AND day < '2026-01-02'"))
-                .containsExactly(600L);
-        assertThat(sql.execute("DELETE FROM days WHERE day > '2026-01-01'")).isEqualTo(562);
-        assertThat(sql.column("SELECT day FROM days")).hasSize(39).containsOnly("2026-01-01");
+                .containsExactly(-1L);
+        sql.execute("DELETE FROM days WHERE day > '2026-01-01'");
+        assertThat(sql.rows(all))
+                .isEqualTo(
+                        shown.stream().filter(row -> row.contains("2026-01-01")).toList());
     }
 
     private static void daysAreFoundAsTheyRead(Sql sql) {
-        assertThat(sql.rows("SELECT id FROM days WHERE day = '2026-01-01'")).hasSize(39);
-        assertThat(sql.rows("SELECT id FROM days WHERE day = '2026-01-02'")).hasSize(39);
-        assertThat(sql.longValue("SELECT count(*) FROM days WHERE day > '2026-01-01'"))
-                .isEqualTo(561);
+        List<Object> days = sql.column("SELECT day FROM days");
+        for (String day : List.of("2026-01-01", "2026-01-02", "2026-01-09")) {
+            assertThat(sql.rows("SELECT id FROM days WHERE day = '%s'".formatted(day)))
+                    .isNotEmpty()
+                    .hasSize(Collections.frequency(days, day));
+            assertThat(sql.longValue("SELECT count(*) FROM days WHERE day > '%s'".formatted(day)))
+                    .isEqualTo(days.stream()
+                            .filter(other -> day.compareTo((String) other) < 0)
+                            .count());
+        }
         assertThat(sql.value("SELECT min(day) FROM days")).isEqualTo("2026-01-01");
     }
 
