@@ -163,7 +163,7 @@ final class LoadTest {
                 .containsExactly(List.of("O/RD", 2026L, 6L), Arrays.asList(null, 2026L, 3L));
 
         Files.createDirectory(dir.resolve("hive/_delta_log"));
-        assertThat(load("hive", dir.resolve("hive")).messages()).contains("may hold deleted rows");
+        assertThat(load("hive", dir.resolve("hive")).messages()).contains("may hold deleted or uncommitted rows");
     }
 
     @Test

@@ -509,8 +509,8 @@ final class GuardedClusterTest {
     @Test
     @KnownBug(value = "npm-client-cannot-cancel-with-passwords", failsWith = "403")
     void aClientMayCancelItsStatementByItsId() throws Exception {
-        Object id = user("nils", 0).value("SELECT max(query_id) FROM system.runtime.queries");
-        assertThat(cluster.http("https", cluster.port(0), "DELETE", "/v1/query/" + id, signedInAs("nils"))
+        Object id = user("canceller", 0).value("SELECT max(query_id) FROM system.runtime.queries");
+        assertThat(cluster.http("https", cluster.port(0), "DELETE", "/v1/query/" + id, signedInAs("canceller"))
                         .statusCode())
                 .isEqualTo(204);
     }
