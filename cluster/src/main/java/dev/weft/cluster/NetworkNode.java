@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.AbsenceKeeper;
 import dev.weft.cluster.membership.CatalogMembership;
 import dev.weft.cluster.membership.HeartbeatMonitor;
@@ -107,7 +108,8 @@ final class NetworkNode implements ClusterNode {
                 parts.register(BackgroundLoop.start("votes", () -> VOTES_PERIOD, replicated::restoreVotes)::close);
                 var absences = new AbsenceKeeper(replicated, membership, clock());
                 parts.register(BackgroundLoop.start("absences", () -> ABSENCES_PERIOD, absences::step)::close);
-                parts.register(replicated.keepWitnesses(membership::alive)::close);
+                parts.register(replicated.keepWitnesses(
+                        membership::alive, one -> membership.isFitFor(Duty.LEADING, one.id()))::close);
             }
             parts.register(new HeartbeatSender(clusterId(), reports, catalog, rpc, workerLiveness)::close);
             log.info("Node %s at %s has joined cluster %s", self.id(), self.address(), clusterId());

@@ -11,11 +11,13 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
 import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -175,6 +177,56 @@ final class AbsentGatewayTest {
         assertThatThrownBy(cluster.catalog(0)::snapshot).isInstanceOf(CatalogUnavailable.class);
         cluster.start(3);
         assertThat(cluster.get(1, "key")).contains("new");
+    }
+
+    /** The gateway that is cut off from the log still sends heartbeats. */
+    @Test
+    void noNodeMayLeaveThatTheCatalogNeeds() {
+        start(3);
+        await("leave to go", () -> leaverWaitsFor(1).isEmpty());
+        cluster.isolate(2);
+        cluster.put(0, "key", "new");
+        assertThat(leaverWaitsFor(1)).contains("another gateway to be back");
+        await("leave to go", () -> leaverWaitsFor(4).isEmpty());
+
+        String dead = cluster.node(3).self().id();
+        cluster.stop(3);
+        await("its death", () -> !cluster.node(0).membership().isAlive(dead));
+        assertThat(leaverWaitsFor(4)).contains("another gateway or witness to be back");
+        cluster.heal();
+        await("leave to go", () -> leaverWaitsFor(4).isEmpty());
+    }
+
+    @Test
+    @KnownBug(value = "gateway-cut-from-the-log-is-shown-as-well", failsWith = "the gateway's trouble")
+    void aGatewayThatIsCutOffFromTheLogIsShownAsInTrouble() {
+        start(0);
+        String id = cluster.node(2).self().id();
+        Membership membership = cluster.node(0).membership();
+        await("its heartbeat", () -> membership.isAlive(id));
+        cluster.isolate(2);
+        cluster.put(0, "key", "new");
+        assertThatThrownBy(cluster.catalog(2)::snapshot).isInstanceOf(CatalogUnavailable.class);
+        assertThat(membership.verdict(id).reason().orElse(""))
+                .as("the gateway's trouble")
+                .contains("catalog");
+    }
+
+    private Optional<String> leaverWaitsFor(int leaver) {
+        cluster.get(0, "key");
+        Membership membership = cluster.node(0).membership();
+        return membership.catalogWaitsFor(cluster.node(leaver).self(), membership::isAlive);
+    }
+
+    @Test
+    void witnessesThatReturnAtOtherAddressesEndTheStop() throws IOException {
+        start(3);
+        cluster.stop(2, 3, 4);
+        Files.move(cluster.directory(3), cluster.directory(6));
+        Files.move(cluster.directory(4), cluster.directory(7));
+        cluster.launch(6, 7);
+        cluster.put(0, "key", "new");
+        assertThat(cluster.get(6, "key")).contains("new");
     }
 
     @Test

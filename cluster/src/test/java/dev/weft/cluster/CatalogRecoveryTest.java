@@ -12,6 +12,7 @@ import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Removals;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -441,6 +442,26 @@ final class CatalogRecoveryTest {
         cluster.launch(0);
         assertThat(cluster.recover()).singleElement().asString().contains("put back to old disks");
         cluster.start(1);
+    }
+
+    @Test
+    @KnownBug(value = "gateways-serve-until-a-late-worker-objects", failsWith = "a gateway that answers from its past")
+    void theOnlyGatewayOnAnOldDiskWaitsForAWorkerThatComesLate() throws IOException {
+        start(1, 1);
+        putTheGatewayBack(() -> {
+            cluster.stop(1);
+            cluster.start(1);
+            cluster.stop(1);
+        });
+        cluster.launch(0);
+        await(
+                "the gateway to start, or to name the worker",
+                () -> cluster.nodeIfStarted(0).isPresent()
+                        || cluster.whyEmptyGatewayWaits(0)
+                                .contains(cluster.address(1).toString()));
+        assertThat(cluster.nodeIfStarted(0))
+                .as("a gateway that answers from its past")
+                .isEmpty();
     }
 
     @Test

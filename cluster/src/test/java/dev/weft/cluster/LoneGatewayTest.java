@@ -3,7 +3,9 @@ package dev.weft.cluster;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,6 +106,19 @@ final class LoneGatewayTest {
         startAcceptingDamage();
         restart();
         assertThat(cluster.get(0, "key")).contains("whole");
+    }
+
+    @Test
+    @KnownBug(value = "cleanly-cut-log-passes-for-whole", failsWith = "the start on a cut log")
+    void aLogThatIsCutBetweenTwoEntriesAndHasLostItsMarkStopsIt() throws IOException {
+        byte[] earlier = Files.readAllBytes(files.openSegment());
+        cluster.put(0, "key", "vanished");
+        cluster.stop(0);
+        Files.write(files.openSegment(), earlier);
+        Files.delete(files.root().resolve("confirmed"));
+        assertThat(catchThrowable(() -> cluster.start(0)))
+                .as("the start on a cut log")
+                .hasMessageContaining(ACCEPT_DAMAGE);
     }
 
     private void startAcceptingDamage() {

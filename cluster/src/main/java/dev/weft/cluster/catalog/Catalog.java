@@ -5,6 +5,8 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -128,6 +130,11 @@ public interface Catalog {
     /** On a gateway that takes part in the catalog, how many gateways have a vote. Elsewhere it is zero. */
     default int voterCount() {
         return 0;
+    }
+
+    /** On a gateway, what must happen before the catalog could go on without a node, if just those others stayed. */
+    default Optional<String> leaverWaitsFor(Address leaver, Set<Address> staying) {
+        return Optional.empty();
     }
 
     /** Whether this gateway is part of the way through catching up, so that a recovery would go on from before that. */

@@ -1,5 +1,7 @@
 package dev.weft.cluster.membership;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Registration;
@@ -9,17 +11,20 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.health.Observations;
 import dev.weft.cluster.health.Verdict;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Members from the catalog, and their health from a {@link Liveness}. */
 public final class CatalogMembership implements Membership {
@@ -71,6 +76,18 @@ public final class CatalogMembership implements Membership {
     @Override
     public Optional<Member> member(String id) {
         return Member.in(catalog.latest(), id);
+    }
+
+    @Override
+    public Optional<String> catalogWaitsFor(Member leaver, Predicate<String> isUp) {
+        Set<Address> staying = Member.allIn(catalog.latest()).stream()
+                .filter(other -> !other.id().equals(leaver.id())
+                        && other.state() == Member.State.ACTIVE
+                        && isUp.test(other.id()))
+                .filter(other -> Stream.of(Ailment.AWAY, Ailment.DISK_FAILING).noneMatch(verdict(other.id())::has))
+                .map(Member::address)
+                .collect(toUnmodifiableSet());
+        return catalog.leaverWaitsFor(leaver.address(), staying);
     }
 
     @Override

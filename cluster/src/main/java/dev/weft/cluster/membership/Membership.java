@@ -109,6 +109,15 @@ public interface Membership {
      */
     void removeIf(String id, Predicate<Snapshot> condition);
 
+    /**
+     * On a gateway, what a running node must wait for, so that its absence or its drain does not stop the catalog.
+     *
+     * @param isUp tells by their ids which nodes to count on, unless they leave too or cannot write
+     */
+    default Optional<String> catalogWaitsFor(Member leaver, Predicate<String> isUp) {
+        return Optional.empty();
+    }
+
     /** How many gateways the cluster should have. One that was drained leaves its seat vacant until it is replaced. */
     default long gatewaySeats() {
         return members().stream().filter(Member::gateway).count();

@@ -31,9 +31,13 @@ final class HoldUp {
                 .formatted(names(absent.stream()), names(witnesses.stream().map(Seat::address))));
     }
 
-    synchronized void bySilenceOfJurors(Collection<Jury.Juror> jurors) {
-        note("the workers at %s are absent, which witness for the only gateway"
-                .formatted(names(jurors.stream().map(Jury.Juror::address))));
+    synchronized void bySilenceOfJurors(Collection<Jury.Juror> jurors, Collection<Jury.Juror> unable) {
+        String others = unable.isEmpty()
+                ? ""
+                : ", and those at %s have empty or failing disks"
+                        .formatted(names(unable.stream().map(Jury.Juror::address)));
+        note("the workers at %s are absent, which witness for the only gateway%s"
+                .formatted(names(jurors.stream().map(Jury.Juror::address)), others));
         awaitsJurors = true;
     }
 

@@ -11,6 +11,7 @@ import dev.weft.cluster.rpc.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -58,12 +59,19 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                                 > some.size() / 2);
     }
 
-    /** The jury that follows this one, once this one has been heard. Dead members sit only where living ones are too few. */
-    Jury next(List<Member> members, List<Member> alive) {
+    /** The jury that follows this one, once this one has been heard. Sick members, and then dead ones, sit only where others are too few. */
+    Jury next(List<Member> members, List<Member> alive, Predicate<Member> isWell) {
+        Predicate<Member> isSeated = one -> seats.contains(Juror.of(one));
+        List<Member> well = alive.stream().filter(isWell.or(Member::gateway)).toList();
         if (!outgoing.isEmpty()) {
             return new Jury(seats, Set.of());
         }
-        Set<Juror> wanted = Stream.of(Panel.choose(alive, one -> seats.contains(Juror.of(one))), alive, members)
+        Set<Juror> wanted = Stream.of(
+                        Panel.choose(well, isSeated),
+                        well,
+                        alive.stream().filter(isSeated).toList(),
+                        alive,
+                        members)
                 .flatMap(List::stream)
                 .filter(Panel::maySit)
                 .map(Juror::of)

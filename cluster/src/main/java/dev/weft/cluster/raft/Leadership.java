@@ -10,7 +10,9 @@ import io.airlift.log.Logger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,19 @@ final class Leadership {
         // A leader that has been replaced does not know what its successor has dated.
         var _ = readIndex();
         return now;
+    }
+
+    /** On the leader, does {@link RaftCatalog#leaverWaitsFor}. A follower counts only if it has synced the last commit. */
+    Optional<String> leaverWaitsFor(Address leaver, Set<Address> staying) throws InterruptedException {
+        Replica replica = supervisor.replica();
+        long committed = replica.applied().index();
+        Quorum quorum = replica.quorum(readIndex().term());
+        Set<Address> able = new HashSet<>(staying);
+        able.removeAll(replica.absentFollowers());
+        able.removeIf(node -> quorum.voters().all().contains(node)
+                && !node.equals(replica.address())
+                && replica.acknowledgedBy(node) < committed);
+        return new LeaveRule(quorum, Jury.in(latest.get())).waitsFor(leaver, able);
     }
 
     /** @throws ClusterException if this gateway does not lead, or the catalog is in doubt */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -45,7 +46,7 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
     /**
      * Chooses an odd number of the workers, in as many racks as there are, and on machines of their own if there are such.
      * An odd seat goes to a rack with most of the gateways, whose loss stops the catalog anyway. Otherwise those who have a
-     * seat keep it.
+     * seat keep it. Three seats are taken where five would let one rack or machine stop the catalog.
      */
     static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated) {
         return choose(members, isSeated, false);
@@ -71,7 +72,21 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
             left.remove(next);
             chosen.add(next);
         }
-        return chosen;
+        List<Member> fewer = chosen.subList(0, Math.min(chosen.size(), SEATS_TO_BIND));
+        return exposure(fewer, gateways) < exposure(chosen, gateways) ? fewer : chosen;
+    }
+
+    /** How many racks and machines have most of these seats and a minority of the gateways, so that their loss would stop the rest. */
+    private static long exposure(List<Member> seated, List<Member> gateways) {
+        return Stream.<Function<Member, String>>of(Member::rack, Member::machine)
+                .filter(place -> seated.stream().map(place).anyMatch(name -> {
+                    long votes =
+                            gateways.stream().map(place).filter(name::equals).count();
+                    return votes > 0
+                            && votes <= gateways.size() / 2
+                            && seated.stream().map(place).filter(name::equals).count() > seated.size() / 2;
+                }))
+                .count();
     }
 
     static boolean maySit(Member member) {

@@ -9,6 +9,7 @@ import dev.weft.cluster.raft.WitnessSeat.CatchingUp;
 import dev.weft.cluster.raft.WitnessSeat.Enrolment;
 import dev.weft.cluster.raft.WitnessSeat.Promise;
 import dev.weft.cluster.raft.WitnessSeat.Showing;
+import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,10 +31,12 @@ final class PanelCaller {
     private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(30);
 
     private final Rpc rpc;
+    private final Whereabouts whereabouts;
     private final Executor threads;
     private final CallLimit limit = new CallLimit();
 
-    PanelCaller(Rpc rpc, Executor threads) {
+    PanelCaller(Rpc rpc, Whereabouts whereabouts, Executor threads) {
+        this.whereabouts = whereabouts;
         this.rpc = rpc;
         this.threads = threads;
     }
@@ -69,8 +72,10 @@ final class PanelCaller {
     }
 
     Answer promise(Seat seat, long term) {
+        Peer witness = whereabouts.locate(seat);
         return limit.call(
-                seat.address(), () -> rpc.call(seat, WitnessSeat.PROMISE, new Promise(seat.token(), term), TIMEOUT));
+                witness.address(),
+                () -> rpc.call(witness, WitnessSeat.PROMISE, new Promise(seat.token(), term), TIMEOUT));
     }
 
     /** Asks each for a promise, and returns the answers that came. */
@@ -79,6 +84,10 @@ final class PanelCaller {
     }
 
     Witnessed record(Seat seat, EntryId replaced, EntryId entry) {
-        return rpc.call(seat, WitnessSeat.RECORD, new Showing(seat.token(), replaced, entry), RECORD_TIMEOUT);
+        return rpc.call(
+                whereabouts.locate(seat),
+                WitnessSeat.RECORD,
+                new Showing(seat.token(), replaced, entry),
+                RECORD_TIMEOUT);
     }
 }

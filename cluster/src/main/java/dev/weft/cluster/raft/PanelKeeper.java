@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** On the leader, keeps the {@link Panel}, or the only gateway's {@link Jury}, filled with workers that are well. */
@@ -35,6 +36,7 @@ final class PanelKeeper {
     private final Leadership leadership;
     private final Summons summons;
     private final Supplier<List<Member>> alive;
+    private final Predicate<Member> isWell;
     private final BanList<String> unwell = new BanList<>(Duration.ofSeconds(10));
     private Map<Member, Enrolment> enrolled = Map.of();
     private Deadline checkDue = Deadline.after(Duration.ZERO);
@@ -44,12 +46,14 @@ final class PanelKeeper {
             ReplicaSupervisor supervisor,
             Leadership leadership,
             Summons summons,
-            Supplier<List<Member>> alive) {
+            Supplier<List<Member>> alive,
+            Predicate<Member> isWell) {
         this.catalog = catalog;
         this.supervisor = supervisor;
         this.leadership = leadership;
         this.summons = summons;
         this.alive = alive;
+        this.isWell = isWell;
     }
 
     void step() {
@@ -87,7 +91,7 @@ final class PanelKeeper {
     }
 
     private Jury nextJury(Replica replica, Snapshot snapshot) {
-        return replica.isOnlyVoter() ? Jury.in(snapshot).next(Member.allIn(snapshot), alive.get()) : Jury.NONE;
+        return replica.isOnlyVoter() ? Jury.in(snapshot).next(Member.allIn(snapshot), alive.get(), isWell) : Jury.NONE;
     }
 
     private void keep(Replica replica) throws InterruptedException {

@@ -28,11 +28,13 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
@@ -57,12 +59,16 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     private static final Endpoint<Instant, Instant> SETTLE =
             new Endpoint<>("raft.settle", Instant.class, Instant.class);
+    private static final Endpoint<Leaving, String> MAY_LEAVE =
+            new Endpoint<>("raft.may-leave", Leaving.class, String.class);
 
     /** How long the leader waits for its disks before it says that they are slow, which is within {@link Leadership#TIMEOUT}. */
     private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
 
     /** How long a commit waits for a leader whose disks are slow. A disk that takes longer counts as failed. */
     private static final Duration SLOW_DISK_PATIENCE = Duration.ofSeconds(30);
+
+    private record Leaving(Address leaver, Set<Address> staying) {}
 
     private final Address self;
     private final Rpc rpc;
@@ -73,6 +79,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final Leadership leadership;
     private final VoterChanges voterChanges;
     private final Summons summons;
+    private final Whereabouts whereabouts = new Whereabouts();
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("catalog-poll-", 0).factory());
@@ -102,15 +109,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 clusterId,
                 founding,
                 rpc,
-                new PanelCaller(workers, threads),
+                new PanelCaller(workers, whereabouts, threads),
                 publisher::offer);
         this.clocks = new GatewayClocks(self, InstantSource.system(), Clock.SYSTEM);
         this.leadership = new Leadership(supervisor, publisher::latest, clocks);
-        this.summons = new Summons(supervisor, publisher::latest, workers, threads);
+        this.summons = new Summons(supervisor, publisher::latest, workers, whereabouts, threads);
         this.voterChanges = new VoterChanges(this, supervisor, self, rpc, threads);
         new ReplicaService(rpc, supervisor).serve(clusterId);
         voterChanges.serve();
         rpc.handle(LAST_COMMIT, _ -> leadership.readIndex());
+        rpc.handle(
+                MAY_LEAVE,
+                asked -> leadership.leaverWaitsFor(asked.leaver, asked.staying).orElse(null));
         rpc.handle(SETTLE, leadership::settleUpTo);
         rpc.handle(GatewayClocks.COMPARE, clocks::answer);
         rpc.handleWithBytes(
@@ -222,6 +232,20 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         });
     }
 
+    @Override
+    public Optional<String> leaverWaitsFor(Address leaver, Set<Address> staying) {
+        return CatalogRetries.repeat(deadline -> {
+            Address leader = leadership.requireLeader();
+            return leader.equals(self)
+                    ? leadership.leaverWaitsFor(leaver, staying)
+                    : Optional.ofNullable(rpc.call(
+                            Peer.at(leader),
+                            MAY_LEAVE,
+                            new Leaving(leaver, staying),
+                            deadline.remainingUpTo(Leadership.TIMEOUT)));
+        });
+    }
+
     /** Keeps reading the other gateways' clocks. Until all have joined, those are the configured ones. */
     public Registration compareClocks(List<Address> configured) {
         return BackgroundLoop.start("catalog-clocks", () -> GatewayClocks.PERIOD, () -> {
@@ -254,7 +278,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     public void hearWitnesses(Rpc workers) {
         workers.handle(Witness.TESTIFY, testimony -> {
             founding.heard(testimony.address());
-            summons.noticed(testimony.node(), testimony.address());
+            whereabouts.note(testimony.node(), testimony.address());
             Address leader = leadership.requireLeader();
             return leader.equals(self)
                     ? leadership.hear(testimony)
@@ -263,11 +287,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     /** On the leader, keeps workers ready to witness the commits while a gateway is absent. */
-    public Registration keepWitnesses(Supplier<List<Member>> alive) {
+    public Registration keepWitnesses(Supplier<List<Member>> alive, Predicate<Member> isWell) {
         return BackgroundLoop.start(
                 "catalog-panel",
                 () -> PanelKeeper.PERIOD,
-                new PanelKeeper(this, supervisor, leadership, summons, alive)::step);
+                new PanelKeeper(this, supervisor, leadership, summons, alive, isWell)::step);
     }
 
     /** See {@link VoterChanges#claimVote}. */

@@ -1,19 +1,17 @@
 package dev.weft.cluster.raft;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Jury.Juror;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -25,11 +23,15 @@ final class Summons {
     private final Executor threads;
     private final SharedBarrier barrier = new SharedBarrier();
     private final CallLimit limit = new CallLimit();
+    private final Whereabouts whereabouts;
 
-    /** Where each worker has last spoken from. One that has moved needs a commit before the catalog says so. */
-    private final Map<String, Address> whereabouts = new ConcurrentHashMap<>();
-
-    Summons(ReplicaSupervisor supervisor, Supplier<Snapshot> latest, Rpc workers, Executor threads) {
+    Summons(
+            ReplicaSupervisor supervisor,
+            Supplier<Snapshot> latest,
+            Rpc workers,
+            Whereabouts whereabouts,
+            Executor threads) {
+        this.whereabouts = whereabouts;
         this.supervisor = supervisor;
         this.latest = latest;
         this.workers = workers;
@@ -58,20 +60,6 @@ final class Summons {
         return jury.isSatisfiedBy(answersOf(jury));
     }
 
-    void noticed(String worker, Address address) {
-        if (!whereabouts.containsKey(worker)) {
-            forgetFormerMembers();
-        }
-        whereabouts.put(worker, address);
-    }
-
-    /** One that still sits on the jury is remembered, since it may be needed to commit its own dismissal. */
-    private void forgetFormerMembers() {
-        Snapshot snapshot = latest.get();
-        List<String> jurors = Jury.in(snapshot).all().stream().map(Juror::id).toList();
-        whereabouts.keySet().removeIf(id -> snapshot.get(Member.key(id)).isEmpty() && !jurors.contains(id));
-    }
-
     /** A round takes its full time, since one that a caller's deadline cut short would blame jurors who are well. */
     private Map<Juror, Boolean> hear() {
         Replica replica = supervisor.replica();
@@ -79,7 +67,10 @@ final class Summons {
         Map<Juror, Boolean> answers = answersOf(jury);
         if (!jury.isSatisfiedBy(answers)) {
             if (!Thread.currentThread().isInterrupted()) {
-                replica.holdUp().bySilenceOfJurors(Sets.difference(jury.all(), answers.keySet()));
+                replica.holdUp()
+                        .bySilenceOfJurors(
+                                Sets.difference(jury.all(), answers.keySet()),
+                                Maps.filterValues(answers, vouches -> !vouches).keySet());
             }
             throw new ClusterException("The witnesses have not answered");
         }
@@ -97,7 +88,7 @@ final class Summons {
     }
 
     private Map.Entry<Juror, Boolean> summon(Juror juror) {
-        Address address = whereabouts.getOrDefault(juror.id(), juror.address());
+        Address address = whereabouts.locate(juror).address();
         String voucher =
                 limit.call(address, () -> workers.call(Peer.at(address), Witness.SUMMON, null, Leadership.TIMEOUT));
         return Map.entry(juror, voucher.equals(juror.id()));

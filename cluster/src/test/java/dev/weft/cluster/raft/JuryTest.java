@@ -8,37 +8,48 @@ import dev.weft.cluster.rpc.Address;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 final class JuryTest {
-    private static final Jury FIRST = Jury.NONE.next(workers("abcde"), workers("abcde"));
+    private static final Jury FIRST = Jury.NONE.next(workers("abcde"), workers("abcde"), _ -> true);
 
     @Test
     void fourWorkersMakeNone() {
-        assertThat(Jury.NONE.next(workers("abcd"), workers("abcd"))).isEqualTo(Jury.NONE);
+        assertThat(Jury.NONE.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(Jury.NONE);
     }
 
     @Test
     void deathsDoNotEndIt() {
         assertThat(FIRST.seats()).isEqualTo(answers("abcde").keySet());
-        assertThat(FIRST.next(workers("abcde"), workers("abc"))).isEqualTo(FIRST);
+        assertThat(FIRST.next(workers("abcde"), workers("abc"), _ -> true)).isEqualTo(FIRST);
     }
 
     @Test
     void theOutgoingSeatsCountUntilTheyHaveHeardOfTheChange() {
-        Jury changing = FIRST.next(workers("abcdefg"), workers("cdefg"));
+        Jury changing = FIRST.next(workers("abcdefg"), workers("cdefg"), _ -> true);
         assertThat(changing.isSatisfiedBy(answers("efg"))).isFalse();
         assertThat(changing.isSatisfiedBy(answers("abc"))).isFalse();
         assertThat(changing.isSatisfiedBy(answers("cde"))).isTrue();
-        assertThat(changing.next(workers("abcdefg"), workers("cdefg")).isSatisfiedBy(answers("efg")))
+        assertThat(changing.next(workers("abcdefg"), workers("cdefg"), _ -> true)
+                        .isSatisfiedBy(answers("efg")))
                 .isTrue();
     }
 
     @Test
+    void aSickJurorGivesItsSeatToAWorkerThatIsWell() {
+        Predicate<Member> isWell = workers("cdef")::contains;
+        assertThat(FIRST.next(workers("abcdef"), workers("abcdef"), isWell).seats())
+                .hasSize(5)
+                .containsAll(answers("cdef").keySet());
+        assertThat(FIRST.next(workers("abcde"), workers("abcde"), isWell)).isEqualTo(FIRST);
+    }
+
+    @Test
     void aDrainEndsItOnceItHasBeenHeard() {
-        Jury ending = FIRST.next(workers("abcd"), workers("abcd"));
+        Jury ending = FIRST.next(workers("abcd"), workers("abcd"), _ -> true);
         assertThat(ending.isSatisfiedBy(answers("ab"))).isFalse();
-        assertThat(ending.next(workers("abcd"), workers("abcd"))).isEqualTo(Jury.NONE);
+        assertThat(ending.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(Jury.NONE);
     }
 
     @Test

@@ -35,6 +35,16 @@ final class PanelTest {
     }
 
     @Test
+    void aRackWithMostWorkersGetsOneSeatOfThree() {
+        List<Member> members = new ArrayList<>(cluster(3, 3));
+        members.add(member("fourth", "fourth", "r0", false));
+        members.add(member("fifth", "fifth", "r0", false));
+        assertThat(Panel.choose(members, _ -> true))
+                .extracting(Member::rack)
+                .containsExactlyInAnyOrder("r0", "r1", "r2");
+    }
+
+    @Test
     void aWitnessKeepsItsSeatUnlessItDrainsOrSharesAGatewaysMachine() {
         List<Member> members = new ArrayList<>(cluster(6, 1));
         members.add(member("seated", "its own", "r0", false));

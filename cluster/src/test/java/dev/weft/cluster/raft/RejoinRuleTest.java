@@ -48,6 +48,19 @@ final class RejoinRuleTest {
     }
 
     @Test
+    @KnownBug(value = "empty-panel-keeps-a-restart-from-its-witness", failsWith = "the panels to hear")
+    void anEmptyPanelThatWasNeverCommittedKeepsNoRestartFromTheWitness() {
+        Panel panel =
+                new Panel(3, Set.of(new Panel.Seat("w", gateway(9), 1)), Set.of(gateway(1), gateway(2), gateway(3)));
+        List<Panel> panels = List.of(panel, new Panel(3, Set.of(), Set.of()));
+        ReplicaStatus self = Status.ours(2, 3, 20).under(panel, false);
+        ReplicaStatus leader = Status.ours(1, 3, 21).under(panels, true);
+        assertThat(RejoinRule.panelsToHear(self, List.of(leader, follower(3, 3, 20))))
+                .as("the panels to hear")
+                .contains(panel);
+    }
+
+    @Test
     void everyoneTogetherKnowsEveryCommit() {
         assertThat(decide(wiped(1), wiped(2), restarted(3, 2, 30), restarted(4, 3, 21), restarted(5, 3, 20)))
                 .isEqualTo(new Bound(3, new LogPosition(3, 21), true));
@@ -224,6 +237,10 @@ final class RejoinRuleTest {
         }
 
         ReplicaStatus under(Panel panel, boolean caughtUp) {
+            return under(List.of(panel), caughtUp);
+        }
+
+        ReplicaStatus under(List<Panel> panels, boolean caughtUp) {
             LogPosition none = LogPosition.NONE;
             return new ReplicaStatus(
                     gateway(number),
@@ -240,7 +257,7 @@ final class RejoinRuleTest {
                     caughtUp,
                     false,
                     false,
-                    List.of(panel));
+                    panels);
         }
 
         private ReplicaStatus build(

@@ -74,7 +74,7 @@ final class ReplicaTest {
                 self,
                 gateways,
                 caller("ours"),
-                new PanelCaller(rpc, Runnable::run),
+                new PanelCaller(rpc, new Whereabouts(), Runnable::run),
                 _ -> onChange.run());
         replica.gate().learn(new RejoinRule.Bound(0, LogPosition.NONE, false));
     }

@@ -5,6 +5,7 @@ import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.CatalogRecovery;
 import dev.weft.cluster.base.ClusterException;
@@ -75,6 +76,7 @@ final class ResumedGatewayTest {
     private volatile Address forgetful;
 
     private volatile Set<Address> paused = Set.of();
+    private volatile Duration witnessSyncTime = Duration.ZERO;
     private volatile List<Member> living = List.of();
     private Address leader;
     private Address second;
@@ -183,6 +185,30 @@ final class ResumedGatewayTest {
         put(only, "new");
     }
 
+    @Test
+    @KnownBug(value = "slow-witnesses-stop-the-catalog", failsWith = "a commit beside slow jurors")
+    void theOnlyGatewayWaitsForSlowJurors() {
+        RaftCatalog catalog = catalogs.get(startAlone());
+        witnessSyncTime = Duration.ofSeconds(3);
+        Transaction change = Transaction.on(catalog.latest()).put("key", "new").build();
+        assertThat(succeeds(() -> catalog.commit(change)))
+                .as("a commit beside slow jurors")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "slow-witnesses-stop-the-catalog", failsWith = "a read beside slow witnesses")
+    void slowWitnessesElectALeader() {
+        start(3);
+        witnessSyncTime = Duration.ofSeconds(3);
+        cutOff.addAll(catalogs.keySet());
+        await("the lead to end", () -> catalogs.values().stream().noneMatch(RaftCatalog::isLeader));
+        cutOff.removeAll(List.of(second, third));
+        assertThat(IntStream.range(0, 3).anyMatch(_ -> succeeds(catalogs.get(second)::snapshot)))
+                .as("a read beside slow witnesses")
+                .isTrue();
+    }
+
     private Address startAlone() {
         Address only = new Address("g", 1);
         Node node = connect(only);
@@ -205,7 +231,7 @@ final class ResumedGatewayTest {
             parts.add(witness::close);
         }
         admitTheWorkers(only);
-        parts.add(catalog.keepWitnesses(() -> living));
+        parts.add(catalog.keepWitnesses(() -> living, _ -> true));
         parts.add(catalog::close);
         await("the jury", () -> Jury.in(catalog.latest()).seats().size() == 5);
         return only;
@@ -372,7 +398,7 @@ final class ResumedGatewayTest {
     }
 
     private void showToTheWitnesses(EntryId entry) {
-        PanelCaller caller = new PanelCaller(nodes.get(second), Runnable::run);
+        PanelCaller caller = new PanelCaller(nodes.get(second), new Whereabouts(), Runnable::run);
         for (Panel.Seat seat : panelAt(second).seats()) {
             assertThat(caller.record(seat, caller.look(seat).last(), entry).last())
                     .isEqualTo(entry);
@@ -399,7 +425,7 @@ final class ResumedGatewayTest {
             Path directory = root.resolve(gateway.host()).resolve("raft");
             RaftCatalog catalog = new RaftCatalog(directory, gateway, gateways, () -> "", node, node, Runnable::run);
             catalogs.put(gateway, catalog);
-            parts.add(catalog.keepWitnesses(() -> living));
+            parts.add(catalog.keepWitnesses(() -> living, _ -> true));
             parts.add(catalog::close);
         }
         gateways.forEach(gateway -> put(gateway, "old"));
@@ -513,6 +539,13 @@ final class ResumedGatewayTest {
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            }
+            if (endpoint.equals(Witness.SUMMON)
+                    || (request.value() instanceof WitnessSeat.Promise promise && promise.term() > 0)) {
+                Uninterruptibles.sleepUninterruptibly(Comparators.min(witnessSyncTime, timeout));
+                if (witnessSyncTime.compareTo(timeout) > 0) {
+                    throw new Unreachable(peer, "it is still syncing", null);
+                }
             }
             if (paused.contains(peer.address())) {
                 Uninterruptibles.sleepUninterruptibly(Leadership.TIMEOUT);

@@ -162,17 +162,14 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
         Predicate<String> standsIn = id -> !id.equals(leaver.id())
                 && isServing.test(id)
                 && !membership.verdict(id).has(Ailment.AWAY);
-        List<String> gateways = membership.members().stream()
-                .filter(Member::gateway)
-                .map(Member::id)
-                .toList();
-        if (leaver.gateway() && gateways.size() > 1) {
-            if (2 * gateways.stream().filter(standsIn).count() <= gateways.size()) {
-                return Optional.of("another gateway to be back");
-            }
-            if (membership.leader().map(Member::id).orElse(leaver.id()).equals(leaver.id())) {
-                return Optional.of("another gateway to take the lead");
-            }
+        Optional<String> catalogWaitsFor = membership.catalogWaitsFor(leaver, isServing);
+        if (catalogWaitsFor.isPresent()) {
+            return catalogWaitsFor;
+        }
+        if (leaver.gateway()
+                && membership.gatewaySeats() > 1
+                && membership.leader().map(Member::id).orElse(leaver.id()).equals(leaver.id())) {
+            return Optional.of("another gateway to take the lead");
         }
         boolean holdsLastCopies = status.groups().stream()
                 .filter(group -> group.files() > 0
