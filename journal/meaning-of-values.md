@@ -15,7 +15,10 @@
 
 What an unload writes must come back, but a new table guesses its types. A file beside the data would not survive a pipe, and a comment would break other readers. So the marks had to be spellings that any reader undoes.
 
-Our first idea was that quotes make text. But many programs quote every field, and their numbers load rightly. So quotes count only in a file that is quoted as an unload does it: between commas, with no needless quotes on a plain word, and not on all names.
-The unload quotes the plain names of its columns of text, if another plain name stays bare, and each text that looks like a value. In JSON, where only dates are guessed from strings, it escapes such a text's first character. It does the same for a `json` value such as `"1"`, and a column that has such strings beside other values becomes `json` again.
+Our first idea was that quotes make text. But many programs quote every field, and their numbers load rightly. The second was that quotes count unless a plain word has them too, and that still
+[changed other programs' files](bugs/other-programs-quotes-made-text.md). So quotes count only under a header that `HeaderQuotes` has signed: one name has quotes, and one that is no plainer has none, which no rule of quoting gives.
+There, the unload quotes the names of its columns of text, as far as the signature allows, and each text that looks like a value. Mixed line ends would sign any file, but strict readers refuse them.
 
-That leaves [one case](bugs/unloaded-texts-come-back-as-arrays.md) in which no quote is needless.
+In JSON, where only dates are guessed from strings, it escapes such a text's first character that no other program escapes. It does the same for a `json` value such as `"1"`, and a column that has such strings beside other values becomes `json` again.
+
+That leaves [texts in which no quote is needless](bugs/unloaded-texts-come-back-as-arrays.md), and [headers that cannot be signed](bugs/one-quoted-column-stays-text.md).

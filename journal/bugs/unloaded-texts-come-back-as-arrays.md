@@ -7,7 +7,7 @@
 - **Reproduction:** none
 - **Test:** `RoundTripTest.textsThatLookLikeArraysStayTextsInATableOfOnlyTexts`
 
-**How it showed.** The text `[1, 2]` came back as an `array(real)`, equal to what `[1,2]` gives. It takes a column in which every text is such an array, with a comma or a quote in it. The column's name must also need quotes, or all the columns with plain names must be texts.
+**How it showed.** The text `[1, 2]` came back as an `array(real)`, equal to what `[1,2]` gives. It takes a column in which every text is such an array, with a comma or a quote in it. The header must also lack a bare name that is spelled like the column's own, as when that is the only one, or the only one with a space.
 
 **Cause.** An unload [marks texts](../meaning-of-values.md#texts-that-look-like-values) with needless quotes. Here neither the name nor a value can have any, and the file is byte for byte what pandas writes for real arrays.
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -75,6 +76,15 @@ record InputFile(String name, Path path, SequencedMap<String, String> partition)
     FolderColumns folderColumns(List<String> own) {
         return new FolderColumns(
                 List.copyOf(partition.keySet()), Set.copyOf(Sets.filter(partition.keySet(), own::contains)));
+    }
+
+    /** The different values that the files' folders give a column, without NULL. */
+    static List<String> folderValues(List<InputFile> files, String key) {
+        return files.stream()
+                .map(file -> file.partition.get(key))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     /** The number of its bytes, or 0 if it is a stream. */

@@ -140,11 +140,11 @@ public final class LoadCommand implements Callable<Integer> {
             }
         }
         if (parquet) {
-            return new ParquetFiles(files, text.conventions());
+            return new ParquetFiles(files, text.conventions(files));
         }
         var first = TextInput.open(files.getFirst(), text.encoding);
         return files.size() == 1 && first.isParquet()
-                ? new ParquetFiles(List.of(first.saved()), text.conventions())
+                ? new ParquetFiles(List.of(first.saved()), text.conventions(files))
                 : new TextFiles(files, first, text, target);
     }
 

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -92,11 +91,7 @@ record TargetTable(
 
     /** The type of a column that folders name. */
     String folderType(String key, List<InputFile> files, Conventions conventions) {
-        List<String> values = files.stream()
-                .map(file -> file.partition().get(key))
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
+        List<String> values = InputFile.folderValues(files, key);
         String type = isNew() ? guessFolderType(values) : types.get(key);
         Optional<Doubts.Doubt> doubt =
                 GuessedTypes.isNumber(type) ? Doubts.aboutNumbers(key, values, conventions) : Optional.empty();

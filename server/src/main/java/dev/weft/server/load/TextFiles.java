@@ -60,7 +60,7 @@ final class TextFiles implements InputFiles {
         this.first = first;
         this.options = options;
         required = target.required();
-        conventions = options.conventions();
+        conventions = options.conventions(files);
         first.checkIsText();
         dialect = options.delimiter == null && JsonLines.isJson(first)
                 ? Optional.empty()

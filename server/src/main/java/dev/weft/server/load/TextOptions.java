@@ -69,7 +69,11 @@ final class TextOptions {
     @Option(names = "--columns", paramLabel = "NAME", split = ",", description = "Names for CSV that has no header.")
     List<String> columns = List.of();
 
-    Conventions conventions() {
-        return new Conventions(dateOrder, decimalMark, nulls, codesAreNumbers);
+    Conventions conventions(List<InputFile> files) {
+        var conventions = new Conventions(dateOrder, decimalMark, nulls, codesAreNumbers);
+        for (String key : files.getFirst().partition().keySet()) {
+            conventions = conventions.besideFolders(InputFile.folderValues(files, key));
+        }
+        return conventions;
     }
 }

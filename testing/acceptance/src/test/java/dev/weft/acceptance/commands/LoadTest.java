@@ -12,6 +12,7 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Writer;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class LoadTest {
@@ -492,6 +494,47 @@ final class LoadTest {
         sql.execute("CREATE TABLE widened (a array(double), b bigint, c decimal(18, 0))");
         load("widened", file).orThrow();
         assertThat(sql.longValue("SELECT CAST(c AS bigint) FROM widened")).isEqualTo(1_073_741_824);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            forced   @ id,day~"1","2026-03-01"                 @ [bigint, date]
+            spaces   @ name,seen~bob,"2026-03-01 10:00:00"     @ [varchar, timestamp(6)]
+            spaced   @ id,"seen at"~1,"2026-03-01 10:00:00"    @ [bigint, timestamp(6)]
+            habitual @ "order id","größe"~"1","2.5"            @ [bigint, double]
+            yearly   @ "day",2025~"2026-03-01",1               @ [date, bigint]
+            indexed  @ ,"day"~1,"2026-03-01"                   @ [bigint, date]
+            """)
+    void otherProgramsQuotesMakeNoText(String table, String lines, String types) throws IOException {
+        load("quotes_" + table, write("quoted.csv", lines.replace('~', '\n'))).orThrow();
+        assertThat(types("quotes_" + table)).hasToString(types);
+    }
+
+    @Test
+    @KnownBug(value = "one-quoted-column-stays-text", failsWith = "varchar")
+    void otherProgramsQuotesMakeNoTextOfASingleColumn() throws IOException {
+        load("quotes_alone", write("quoted.csv", "n\n\"1\"\n\"2\"\n")).orThrow();
+        assertThat(types("quotes_alone")).containsExactly("bigint");
+    }
+
+    @Test
+    void otherProgramsEscapesMakeNoText() throws IOException {
+        Path file = write("escaped.jsonl", """
+                {"a": 1, "b": "2026-03-01", "c": 47}
+                {"a": "\\\\N", "b": "\\u003cNA\\u003e", "c": "\\u002B47", "d": "\\n2026-03-01"}
+                """);
+        load("escapes", file, Path.of("--null=\\N"), Path.of("--null=<NA>")).orThrow();
+        assertThat(types("escapes")).containsExactly("bigint", "date", "varchar", "date");
+    }
+
+    @Test
+    void foldersThatShowADecimalPointKeepItBesideFilesWithCommas() throws IOException {
+        write("rates/rate=0.5/a.csv", "id;v\n1;1,5\n");
+        write("rates/rate=1.125/a.csv", "id;v\n2;1.250\n");
+        load("folder_rates", dir.resolve("rates"), Path.of("--decimal-mark=comma"))
+                .orThrow();
+        assertThat(sql.rows("SELECT v, rate FROM folder_rates ORDER BY id"))
+                .containsExactly(List.of(1.5, 0.5), List.of(1250.0, 1.125));
     }
 
     @Test

@@ -129,10 +129,23 @@ final class RoundTripTest {
                 "TABLE %s");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            texts  @ '1.10' a, '[1, 2]' b
+            spaced @ BIGINT '1' id, '1.10' "the release", '5' "a;b"
+            exotic @ '1.10' "order id", '5' "e-mail", DOUBLE '2.5' "unit price"
+            arrays @ ARRAY[REAL '1', REAL '2'] v, ARRAY[REAL '3', REAL '4'] w, '1.10' "the release"
+            years  @ '1.10' "2025", '5' "2026"
+            single @ '1.10' a
+            """)
+    void textsStayTextsUnderAnyNames(String name, String columns, @TempDir Path dir) {
+        comeBack("names_" + name, "SELECT " + columns, dir.resolve("names.csv"), "TABLE %s");
+    }
+
     @Test
     void aStringOfJsonStaysApartFromTheValueThatItSpells(@TempDir Path dir) {
         comeBack("spelled", """
-        SELECT json_parse(j) j FROM UNNEST(ARRAY['1', '"1"', '"NA"', '{}', '"{}"', '"01.02.2026"', '""']) t(j)""", dir.resolve("mixed.jsonl"), "TABLE %s");
+        SELECT json_parse(j) j FROM UNNEST(ARRAY['1', '"1"', '"NA"', '"+1"', '" 1"', '"<NA>"', '"\\\\N"', '{}', '"{}"', '"01.02.2026"', '""']) t(j)""", dir.resolve("mixed.jsonl"), "TABLE %s");
     }
 
     @Test

@@ -1,13 +1,13 @@
 package dev.weft.sql.io.unload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvFields;
 import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.HeaderQuotes;
 import dev.weft.sql.io.load.text.TextMarks;
 import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
@@ -16,8 +16,6 @@ import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.type.Type;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** A file of CSV with its header, or of JSON Lines. It mostly fits one fragment. */
 final class TextPiece implements PieceWriter {
@@ -38,15 +36,10 @@ final class TextPiece implements PieceWriter {
         }
     }
 
-    /** Needless quotes around a name mark a column of text. They would mark nothing if all names had them. */
     private String header() {
-        IntPredicate staysBare = column -> TextMarks.isPlainName(names.get(column)) && !isText(types.get(column));
-        boolean canMark = IntStream.range(0, names.size()).anyMatch(staysBare);
-        return IntStream.range(0, names.size())
-                .mapToObj(column -> (canMark ? staysBare.test(column) : TextMarks.isPlainName(names.get(column)))
-                        ? names.get(column)
-                        : CsvFields.quoted(names.get(column)))
-                .collect(joining(",", "", "\n"));
+        return HeaderQuotes.ofUnload(
+                        names, column -> isText(types.get(column)), column -> FieldParser.isNested(types.get(column)))
+                .line();
     }
 
     private static boolean isText(Type type) {

@@ -82,18 +82,19 @@ final class TextValues {
         }
     }
 
-    /** Writes a row of JSON Lines. A text that looks like another value begins with an escape, which any reader undoes, and by which a new table keeps it as text. */
+    /** Writes a row of JSON Lines. A text that looks like another value gets a needless escape, which any reader undoes, and by which a new table keeps it as text. */
     static void appendRecord(List<String> names, List<Type> types, Page page, int position, StringBuilder out) {
         appendObject(
                 names,
                 field -> {
                     Block values = page.getBlock(field);
-                    int first = out.length() + 1;
+                    int start = out.length();
                     appendJson(types.get(field), values, position, out);
-                    if (out.charAt(first - 1) == '"'
-                            && out.charAt(first) != '\\'
-                            && needsMark(types.get(field), values, position)) {
-                        out.replace(first, first + 1, "\\u" + HexFormat.of().toHexDigits(out.charAt(first)));
+                    if (out.charAt(start) == '"' && needsMark(types.get(field), values, position)) {
+                        int at = TextMarks.placeOfEscape(out, start);
+                        if (out.charAt(at) != '\\') {
+                            out.replace(at, at + 1, "\\u" + HexFormat.of().toHexDigits(out.charAt(at)));
+                        }
                     }
                 },
                 out);

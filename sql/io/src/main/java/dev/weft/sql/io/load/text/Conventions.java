@@ -11,8 +11,10 @@ import java.util.Set;
  *
  * @param nulls the texts that mean NULL, besides nothing at all
  * @param codesAreNumbers whether 007 and +47 may become 7 and 47
+ * @param foldersHavePoints whether the numbers that folders name have a decimal point, though the files have a comma
  */
-public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls, boolean codesAreNumbers) {
+public record Conventions(
+        DateOrder order, DecimalMark mark, List<String> nulls, boolean codesAreNumbers, boolean foldersHavePoints) {
     public static final Conventions PLAIN = new Conventions(DateOrder.UNKNOWN, DecimalMark.UNKNOWN, List.of(), false);
 
     private static final int MISSING_BYTES_MAX = 8;
@@ -20,8 +22,23 @@ public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls,
             "na", "n/a", "n.a.", "#n/a", "#na", "<na>", "nat", "null", "(null)", "none", "nil", "\\n", "?", "-", "--",
             ".");
 
+    public Conventions(DateOrder order, DecimalMark mark, List<String> nulls, boolean codesAreNumbers) {
+        this(order, mark, nulls, codesAreNumbers, false);
+    }
+
     public Conventions in(DateOrder other) {
-        return new Conventions(other, mark, nulls, codesAreNumbers);
+        return new Conventions(other, mark, nulls, codesAreNumbers, foldersHavePoints);
+    }
+
+    /** Heeds the values that folders give one column: beside 0.5, the point in 1.125 groups no thousands. */
+    public Conventions besideFolders(List<String> values) {
+        List<String> pointed = values.stream()
+                .filter(value -> value.contains(".") && NumberForms.isNumeral(value))
+                .toList();
+        boolean showsPoints = mark == DecimalMark.COMMA
+                && pointed.stream().anyMatch(mark::spells)
+                && !pointed.stream().allMatch(mark::spells);
+        return new Conventions(order, mark, nulls, codesAreNumbers, foldersHavePoints || showsPoints);
     }
 
     /** Whether the text is one that some program writes for a missing value. */
@@ -46,7 +63,7 @@ public record Conventions(DateOrder order, DecimalMark mark, List<String> nulls,
         // A folder may have been named by another program than the one that wrote its files.
         boolean marked = mark != DecimalMark.UNKNOWN
                 && form != TextRows.Form.JSON_VALUE
-                && (form != TextRows.Form.FOLDER || mark.spells(field.toStringUtf8()));
+                && (form != TextRows.Form.FOLDER || (!foldersHavePoints && mark.spells(field.toStringUtf8())));
         if (!marked && !codesAreNumbers) {
             return field;
         }

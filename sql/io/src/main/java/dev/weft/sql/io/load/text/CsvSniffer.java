@@ -28,6 +28,10 @@ public final class CsvSniffer {
     private static final Pattern COMMAS =
             Pattern.compile("(?:(?:\\w++|(?:\"[^\"]*+\")++)(?:,|(?=[\\r\\n]|\\z)))++(?:[\\r\\n]|\\z)");
 
+    /** Beside a quoted name, an unload leaves more than words bare. */
+    private static final Pattern COMMAS_AND_QUOTES = Pattern.compile(
+            "(?=[^\\r\\n\"]*+\")(?:(?:[\\p{L}\\w][^\\p{C},\";|]*+|(?:\"[^\"]*+\")++)(?:,|(?=[\\r\\n]|\\z)))++(?:[\\r\\n]|\\z)");
+
     /** Excel's line that names the delimiter. */
     static final Pattern BEFORE_ROWS = Pattern.compile("(?i)sep=([^\\r\\n\"])(?:\\r\\n?|\\n)");
 
@@ -63,7 +67,9 @@ public final class CsvSniffer {
 
     /** The delimiter that the file declares, or the one usual delimiter that splits its first line, or all its first lines alike. */
     public char delimiter() {
-        if (declared.isPresent() || COMMAS.matcher(text).lookingAt()) {
+        if (declared.isPresent()
+                || COMMAS.matcher(text).lookingAt()
+                || COMMAS_AND_QUOTES.matcher(text).lookingAt()) {
             return declared.orElse(',');
         }
         if (MARKUP.matcher(text).lookingAt()) {

@@ -104,8 +104,8 @@ public final class JsonRows implements TextRows {
         return strings.get(column) ? Form.JSON_STRING : Form.JSON_VALUE;
     }
 
-    /** Whether the current row's value is a string whose first character is escaped. */
-    boolean beginsWithEscape(int column) {
+    /** Whether the current row's value is a string with the escape by which an unload marks text. */
+    boolean hasNeedlessEscape(int column) {
         return escaped.get(column);
     }
 
@@ -148,6 +148,7 @@ public final class JsonRows implements TextRows {
             throw fault("each line must hold one JSON object");
         }
         values.clear();
+        boolean hasEscapes = text.contains("\\u00");
         try (JsonParser parser = JSON.createParser(text)) {
             parser.nextToken();
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
@@ -156,8 +157,7 @@ public final class JsonRows implements TextRows {
                     throw fault(column, "the key is given twice");
                 }
                 strings.set(column, parser.nextToken() == JsonToken.VALUE_STRING);
-                escaped.set(column, text.startsWith("\"\\", (int)
-                        parser.currentTokenLocation().getCharOffset()));
+                escaped.set(column, hasEscapes && isMarked(parser, text));
                 values.put(column, value(parser, text, column));
             }
             if (parser.nextToken() != null) {
@@ -169,6 +169,11 @@ public final class JsonRows implements TextRows {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static boolean isMarked(JsonParser parser, String text) {
+        int start = (int) parser.currentTokenLocation().getCharOffset();
+        return text.startsWith("\\", TextMarks.placeOfEscape(text, start));
     }
 
     private Slice value(JsonParser parser, String text, int column) throws IOException {

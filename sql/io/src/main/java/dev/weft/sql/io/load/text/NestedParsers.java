@@ -23,6 +23,9 @@ final class NestedParsers {
     /** A piece of a list that has single quotes, as Python and DuckDB print one. */
     private static final Pattern IN_SINGLE_QUOTES = Pattern.compile("(?s)'.*|.*'\\)?");
 
+    /** Between braces, a lone apostrophe is part of a word, since PostgreSQL quotes none. */
+    private static final Pattern PAIR_OF_QUOTES = Pattern.compile("(?s)(?>.*?[{,(]\\s*+b?').*'\\)?\\s*+[,:}]");
+
     /** Python's words for NULL, and numbers with spaces between them, as NumPy prints a whole array. */
     private static final Pattern PYTHONS_VALUES =
             Pattern.compile("(?s)(?:None|nan|NaT|<NA>)(?:\\s.*)?|-?\\d[-+.e\\d]*+\\s[-+.e\\d\\s]++");
@@ -39,7 +42,9 @@ final class NestedParsers {
         return (text, _, out) -> {
             Slice array = ValueSyntax.trim(text);
             List<Slice> elements = ValueSyntax.elements(array);
-            if (FieldParser.holdsText(type.getElementType())) {
+            if (FieldParser.holdsText(type.getElementType())
+                    && (array.getByte(0) == '['
+                            || PAIR_OF_QUOTES.matcher(array.toStringUtf8()).lookingAt())) {
                 elements.forEach(element -> checkIsOneText(element, array));
             }
             ((ArrayBlockBuilder) out)

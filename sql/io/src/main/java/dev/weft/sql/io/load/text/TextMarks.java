@@ -3,6 +3,7 @@ package dev.weft.sql.io.load.text;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -17,7 +18,10 @@ public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean has
     static final TextMarks NONE = new TextMarks(Optional.empty(), false, false);
 
     private static final Pattern NAMED_VALUE = Pattern.compile("(?i)true|false|nan|[-+]?inf(?:inity)?");
-    private static final Pattern PLAIN_NAME = Pattern.compile("\\w+");
+
+    /** Passes all but ASCII's letters and digits and the signs -.?[{, whether escaped or not. */
+    private static final Pattern BEFORE_ESCAPE = Pattern.compile(
+            "(?i)\"(?:[^-.?\\[{0-9a-z\"\\\\]|\\\\[^u]|\\\\u(?!00(?:2[de]|3[0-9f]|[46][1-9a-f]|[57][0-9ab]))\\w{4})*+");
 
     /** Whether a new table might take the text for a value of another type. It errs towards yes. */
     public static boolean mayBeValue(String text) {
@@ -38,9 +42,14 @@ public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean has
         return TimeSpellings.mayBeTime(text.strip());
     }
 
-    /** Whether a column's name needs no quotes, so that they can mark its column as one of text. */
-    public static boolean isPlainName(String name) {
-        return PLAIN_NAME.matcher(name).matches();
+    /**
+     * Where the mark of a JSON string belongs: on its first character that no other program escapes, or else at its end.
+     *
+     * @param start the offset of its opening quote
+     */
+    public static int placeOfEscape(CharSequence json, int start) {
+        Matcher before = BEFORE_ESCAPE.matcher(json).region(start, json.length());
+        return before.lookingAt() ? before.end() : start;
     }
 
     TextMarks and(TextMarks other) {
@@ -54,7 +63,10 @@ public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean has
             case BARE, JSON_VALUE -> hasBare ? this : new TextMarks(marked, hasHabit, true);
             case QUOTED -> hasHabit ? this : withQuoted(rows, value);
             default ->
-                rows instanceof JsonRows json && json.beginsWithEscape(column) && mayBeJsonValue(value.toStringUtf8())
+                marked.isEmpty()
+                                && rows instanceof JsonRows json
+                                && json.hasNeedlessEscape(column)
+                                && mayBeJsonValue(value.toStringUtf8())
                         ? withMarked(rows, value)
                         : this;
         };

@@ -4,6 +4,7 @@ import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -210,6 +211,10 @@ public final class TextReader {
             return NOT_TEXT;
         }
         String value = text.toStringUtf8();
+        if (type instanceof TimestampWithTimeZoneType && TimeSpellings.mayBeSpan(value.strip())) {
+            return "'" + Sighting.shortened(text)
+                    + "' may be a span of hours; if it ends in an offset, write the time with its seconds";
+        }
         boolean ambiguous = order == DateOrder.UNKNOWN && TimeSpellings.needsOrder(value.strip());
         return "'" + Sighting.shortened(text) + "' is not a valid " + type.getDisplayName()
                 + (ambiguous ? "; say which part is the day with --date-order dmy or mdy" : "");

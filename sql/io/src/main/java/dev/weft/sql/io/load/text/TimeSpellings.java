@@ -109,7 +109,7 @@ final class TimeSpellings {
     }
 
     /** Whether the text ends as 09:00-10:00 does, which is as likely an hour's meeting as a time in Hawaii. */
-    private static boolean mayBeSpan(String text) {
+    static boolean mayBeSpan(String text) {
         if (!text.startsWith("-", text.length() - "-10:00".length())) {
             return false;
         }

@@ -90,6 +90,8 @@ final class FieldParserTest {
     void bareWordsAreTexts() {
         assertThat(parse(new ArrayType(VARCHAR), "[red, it's, NULL]")).isEqualTo(Arrays.asList("red", "it's", null));
         assertThat(parse(new ArrayType(VARCHAR), "{None,Some}")).isEqualTo(List.of("None", "Some"));
+        assertThat(parse(new ArrayType(VARCHAR), "{it's,lovin'}")).isEqualTo(List.of("it's", "lovin'"));
+        assertThat(parse(new ArrayType(VARCHAR), "{'s-Gravenhage,Ede}")).isEqualTo(List.of("'s-Gravenhage", "Ede"));
     }
 
     @Test
@@ -125,6 +127,11 @@ final class FieldParserTest {
     @Test
     void aSpanOfHoursIsNoTimeWithAnOffset() {
         refused(TimestampWithTimeZoneType.TIMESTAMP_TZ_SECONDS, "01.03.2026 09:00-10:00");
+        assertThat(TextReader.describe(
+                        utf8Slice("2026-03-01 04:00-05:00"),
+                        TimestampWithTimeZoneType.TIMESTAMP_TZ_SECONDS,
+                        DateOrder.UNKNOWN))
+                .contains("may be a span of hours", "with its seconds");
         assertThat(parse(TimestampWithTimeZoneType.TIMESTAMP_TZ_SECONDS, "2026-03-01 09:00:00-10:00"))
                 .hasToString("2026-03-01 09:00:00 -10:00");
     }

@@ -1,0 +1,14 @@
+# A CSV file whose only column has quoted numbers or dates can become a table of text
+
+- **Area:** files
+- **Class:** WRONG
+- **State:** open
+- **Found by:** an independent test of loading, which compared the build with 377fade0
+- **Reproduction:** none
+- **Test:** `LoadTest.otherProgramsQuotesMakeNoTextOfASingleColumn`
+
+**How it showed.** The lines `n`, `"1"` and `"2"` gave a `varchar`, with a note, where 377fade0 gave a `bigint`. The name must be a bare word, or be quoted and more than a word. Further columns change nothing if their names are as odd as `"#"`.
+
+**Cause.** Such a header cannot be [signed](../meaning-of-values.md#texts-that-look-like-values), and the file is byte for byte the unload of the texts `1` and `2`. Text is the reading that loses nothing.
+
+**Until it is fixed.** Create the table first.
