@@ -54,7 +54,11 @@ record PlainClient(URI gateway, Map<String, String> headers) {
     }
 
     JsonNode next(JsonNode reply) {
-        return send(HttpRequest.newBuilder(URI.create(reply.get("nextUri").asText())));
+        return get(reply.get("nextUri").asText());
+    }
+
+    JsonNode get(String address) {
+        return send(HttpRequest.newBuilder(gateway.resolve(address)));
     }
 
     void delete(JsonNode uri) {

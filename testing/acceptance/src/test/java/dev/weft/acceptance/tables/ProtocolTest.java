@@ -66,6 +66,29 @@ final class ProtocolTest {
     }
 
     @Test
+    void theAddressOfARefusalTouchesNoStatement() {
+        sql.execute("CREATE TABLE pay (id integer, salary integer)");
+        JsonNode write = client.post("INSERT INTO pay VALUES (1, 90000)");
+        refusalWithTheIdOf(write);
+        assertThat(client.finish(write).rows()).isEqualTo("[[1]]");
+
+        Await.until("a lookup takes the short path", () -> {
+            JsonNode lookup = client.post("SELECT salary FROM pay WHERE id = 1");
+            PlainClient.Exchange answer = client.finish(lookup);
+            assertThat(answer.rows()).isEqualTo("[[90000]]");
+            assertThat(refusalWithTheIdOf(lookup).has("data")).isFalse();
+            return !answer.computed();
+        });
+    }
+
+    private static JsonNode refusalWithTheIdOf(JsonNode statement) {
+        JsonNode refusal = client.get("/v1/statement/refused/%s/INSUFFICIENT_RESOURCES/131074/QUERY_QUEUE_FULL"
+                .formatted(statement.get("id").asText()));
+        assertThat(refusal.at("/error/errorName").asText()).isEqualTo("QUERY_QUEUE_FULL");
+        return refusal;
+    }
+
+    @Test
     void aSchemaWhoseNameNoHeaderCanHoldIsNotEntered() {
         for (String name : List.of("\"protocol副本\"", "\"protocolé\"", "\"protocol \"")) {
             sql.execute("CREATE SCHEMA " + name);

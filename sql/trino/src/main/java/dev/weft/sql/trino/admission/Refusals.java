@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.admission;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.weft.sql.trino.web.QueryErrors;
 import io.trino.client.QueryData;
 import io.trino.client.QueryResults;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 @Path("/v1/statement/refused/{id}/{type}/{code}/{name}")
 public final class Refusals {
+    /**
+     * Anybody can write any id into that address. The gateway's filters take a bare {@link QueryResults} for a reply to the statement's
+     * sender, and would add its rows or rule out its commit.
+     */
+    public record Echo(@JsonValue QueryResults reply) {}
+
     static QueryResults firstReply(UriInfo request, QueryId id, TrinoException refusal, boolean clientReadsIt) {
         ErrorCode code = refusal.getErrorCode();
         String message = String.valueOf(refusal.getMessage());
@@ -44,14 +51,14 @@ public final class Refusals {
     @GET
     @ResourceSecurity(ResourceSecurity.AccessType.PUBLIC)
     @Produces(MediaType.APPLICATION_JSON)
-    public QueryResults again(
+    public Echo again(
             @Context UriInfo request,
             @PathParam("id") QueryId id,
             @PathParam("type") ErrorType type,
             @PathParam("code") int code,
             @PathParam("name") String name,
             @QueryParam("message") @DefaultValue("") String message) {
-        return reply(request, id.id(), new ErrorCode(Math.max(0, code), name, type), message, null);
+        return new Echo(reply(request, id.id(), new ErrorCode(Math.max(0, code), name, type), message, null));
     }
 
     private static QueryResults reply(UriInfo request, String id, ErrorCode code, String message, @Nullable URI next) {
