@@ -14,4 +14,4 @@
 **Fix.** The casts cut the text, and a table refuses any text beyond its type. Failing, as a date's cast does, would have broken stored views and nightly statements that show the right dates.
 Older files are not rewritten, since earlier versions and backups have them too, and the catalog cannot tell which they are. `CutTimes` instead translates each condition into one on the stored texts. A widened column remembers its first lengths, and older files are still read by those.
 
-**Cost.** Where buckets go by a `VARCHAR(n)`, a key of exactly n characters that looks like the beginning of a time is looked for in all buckets. A stored model whose `TRANSFORM` has such a cast now gets the cut text, which is no category that it knows.
+**Cost.** Where buckets go by a `VARCHAR(n)`, a key of exactly n characters that looks like the beginning of a time is looked for in all buckets. A stored model [knows only the whole texts](stored-transform-lost-its-categories.md).

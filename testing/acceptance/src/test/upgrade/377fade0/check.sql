@@ -132,3 +132,6 @@ SELECT sum(id) AS total FROM diary FOR VERSION AS OF 3;
 SELECT to_hex(checksum((id, day, months))) AS checksum FROM days;
 > checksum
 > A64E4B13D71C36FF
+SELECT to_hex(checksum((id, prediction, probabilities))) AS scores FROM TABLE(predict(model => 'daily', input => TABLE(kinds), version => 10));
+> scores
+> B5ED844E06214C7C

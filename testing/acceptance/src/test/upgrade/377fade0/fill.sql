@@ -61,3 +61,7 @@ DROP TABLE mistake;
 
 -- This release stored these texts whole, though their type is shorter.
 CREATE TABLE days WITH (bucketed_by = ARRAY['day'], bucket_count = 4) AS SELECT id, CAST(moment AS varchar(10)) AS day, ARRAY[CAST(moment AS varchar(7))] AS months FROM kinds;
+CREATE MODEL daily WITH (label = 'label', hidden = ARRAY[8], batch_size = 32)
+TRANSFORM (CAST(date_trunc('day', moment) AS varchar(10)) AS day, 'at ' || CAST(date_trunc('week', moment) AS varchar(7)) AS week, label)
+AS SELECT moment, label FROM kinds;
+TRAIN MODEL daily TO VERSION 10;

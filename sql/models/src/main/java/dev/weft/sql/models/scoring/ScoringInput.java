@@ -37,6 +37,7 @@ import java.util.stream.Stream;
  * @param converted the names of that list's columns. It has a NULL for each optional column that the input lacks
  * @param lacking those of the optional columns that the function would read, if the input had them
  * @param startMillis of the statement
+ * @param wholeTimes whether the version was trained while its {@code TRANSFORM} {@linkplain RowExpressions#keepingTimesWhole kept times whole}
  */
 public record ScoringInput(
         InputColumns read,
@@ -45,7 +46,10 @@ public record ScoringInput(
         List<String> converted,
         List<String> lacking,
         long startMillis,
+        boolean wholeTimes,
         AuthorsSettings authors) {
+    private static final int FIRST_FORMAT_THAT_CUTS_TIMES = 4;
+
     /**
      * @param names of the model's columns that the function needs
      * @param recipe that made the version which scores
@@ -80,13 +84,15 @@ public record ScoringInput(
             return converted(columns, absent, names, FittedTypes.of(encoding), engine, start, authors.apply(present));
         }
         Map<String, Type> trainedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        engine.columnsOf(recipe.get()).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
+        TrainingRecipe training = recipe.get();
+        boolean wholeTimes = training.source().format() < FIRST_FORMAT_THAT_CUTS_TIMES;
+        engine.columnsOf(training).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
         List<InputConversion> conversions = all.stream()
                 .map(column ->
                         new InputConversion(column, trainedTypes.getOrDefault(column.getName(), column.getType())))
                 .toList();
         try {
-            return transformed(conversions, absent, model, names, engine.expressions(), start, authors);
+            return transformed(conversions, absent, model, names, engine.expressions(), start, wholeTimes, authors);
         } catch (TrinoException e) {
             throw new TrinoException(
                     e::getErrorCode,
@@ -120,7 +126,7 @@ public record ScoringInput(
                 .toList();
         List<Type> types = conversions.stream().map(InputConversion::trained).toList();
         if (absent.isEmpty() && types.equals(read.types())) {
-            return new ScoringInput(read, read, "", List.of(), List.of(), start.toEpochMilli(), authors);
+            return new ScoringInput(read, read, "", List.of(), List.of(), start.toEpochMilli(), false, authors);
         }
         Map<String, Type> typeOf = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         Streams.forEachPair(read.names().stream(), types.stream(), typeOf::put);
@@ -134,7 +140,7 @@ public record ScoringInput(
                 .filter(name -> names.stream().anyMatch(name::equalsIgnoreCase))
                 .toList();
         return new ScoringInput(
-                read, derived, selectList(conversions, absent), names, lacking, start.toEpochMilli(), authors);
+                read, derived, selectList(conversions, absent), names, lacking, start.toEpochMilli(), false, authors);
     }
 
     private static String selectList(List<InputConversion> read, List<ColumnMetadata> absent) {
@@ -169,17 +175,19 @@ public record ScoringInput(
             List<String> names,
             RowExpressions expressions,
             Instant start,
+            boolean wholeTimes,
             Function<List<String>, AuthorsSettings> authors) {
-        RowExpressions.Projection projection = expressions.compile(
-                model.definition().transform().orElseThrow(),
-                names,
-                Stream.concat(
-                                all.stream()
-                                        .map(column -> new ColumnMetadata(
-                                                column.given().getName(), column.trained())),
-                                absent.stream())
-                        .toList(),
-                SourceStatements.settings(model.definition().source(), start));
+        RowExpressions.Projection projection = asTrained(expressions, wholeTimes)
+                .compile(
+                        model.definition().transform().orElseThrow(),
+                        names,
+                        Stream.concat(
+                                        all.stream()
+                                                .map(column -> new ColumnMetadata(
+                                                        column.given().getName(), column.trained())),
+                                        absent.stream())
+                                .toList(),
+                        SourceStatements.settings(model.definition().source(), start));
         List<Integer> given = projection.columnsRead().stream()
                 .filter(position -> position < all.size())
                 .toList();
@@ -205,6 +213,7 @@ public record ScoringInput(
                         .map(position -> absent.get(position - all.size()).getName())
                         .toList(),
                 start.toEpochMilli(),
+                wholeTimes,
                 authors.apply(namesRead));
     }
 
@@ -221,9 +230,17 @@ public record ScoringInput(
         if (model.definition().transform().isEmpty()) {
             return first.function()::apply;
         }
-        var transformed = expressions.compile(
-                model.definition().transform().get(), derived.names(), columns(converted, first.types()), settings);
+        var transformed = asTrained(expressions, wholeTimes)
+                .compile(
+                        model.definition().transform().get(),
+                        derived.names(),
+                        columns(converted, first.types()),
+                        settings);
         return page -> transformed.function().apply(first.function().apply(page));
+    }
+
+    private static RowExpressions asTrained(RowExpressions expressions, boolean wholeTimes) {
+        return wholeTimes ? expressions.keepingTimesWhole() : expressions;
     }
 
     private static List<ColumnMetadata> columns(List<String> names, List<Type> types) {

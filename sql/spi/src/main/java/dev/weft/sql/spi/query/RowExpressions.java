@@ -16,6 +16,9 @@ public interface RowExpressions {
      */
     Projection compile(String selectList, List<String> wanted, List<ColumnMetadata> input, QuerySettings settings);
 
+    /** Computes as releases before format 4 did, whose cast of a timestamp, or of a time with a zone, to {@code VARCHAR(n)} ignored n. */
+    RowExpressions keepingTimesWhole();
+
     /**
      * @param types of the wanted columns
      * @param columnsRead the positions in the input of the columns that they use, in ascending order

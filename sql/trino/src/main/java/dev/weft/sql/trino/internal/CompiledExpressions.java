@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.inject.Injector;
 import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.sql.trino.mend.TextMends;
 import io.trino.Session;
 import io.trino.execution.warnings.WarningCollector;
 import io.trino.metadata.SessionPropertyManager;
@@ -24,6 +25,7 @@ import io.trino.spi.connector.SourcePage;
 import io.trino.spi.function.FunctionKind;
 import io.trino.spi.security.Identity;
 import io.trino.spi.type.TimeZoneKey;
+import io.trino.spi.type.VarcharType;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.SqlPath;
 import io.trino.sql.analyzer.Analysis;
@@ -45,6 +47,9 @@ import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.TranslationMap;
 import io.trino.sql.planner.iterative.rule.LambdaCaptureDesugaringRewriter;
 import io.trino.sql.tree.AllColumns;
+import io.trino.sql.tree.Cast;
+import io.trino.sql.tree.ExpressionRewriter;
+import io.trino.sql.tree.ExpressionTreeRewriter;
 import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Query;
@@ -63,12 +68,25 @@ public final class CompiledExpressions implements RowExpressions {
     private final PlannerContext planner;
     private final PageFunctionCompiler compiler;
     private final SessionPropertyManager properties;
+    private final Injector trino;
+    private final boolean keepsTimesWhole;
 
     public CompiledExpressions(Injector trino) {
+        this(trino, false);
+    }
+
+    private CompiledExpressions(Injector trino, boolean keepsTimesWhole) {
+        this.trino = trino;
+        this.keepsTimesWhole = keepsTimesWhole;
         parser = trino.getInstance(SqlParser.class);
         planner = trino.getInstance(PlannerContext.class);
         compiler = trino.getInstance(PageFunctionCompiler.class);
         properties = trino.getInstance(SessionPropertyManager.class);
+    }
+
+    @Override
+    public RowExpressions keepingTimesWhole() {
+        return new CompiledExpressions(trino, true);
     }
 
     @Override
@@ -171,6 +189,13 @@ public final class CompiledExpressions implements RowExpressions {
                 .anyMatch(function -> function.functionKind() != FunctionKind.SCALAR)) {
             throw notOfOneRow("an aggregate");
         }
+        if (keepsTimesWhole
+                && analysis.getTypes().keySet().stream().anyMatch(part -> cutsATime(part.getNode(), analysis))) {
+            var whole = withoutLengthsOfTimes(written, analysis);
+            if (!whole.equals(written)) {
+                return translate(whole, scope, symbols, allocator, session);
+            }
+        }
         Expression translated = new TranslationMap(
                         Optional.empty(),
                         scope,
@@ -182,6 +207,29 @@ public final class CompiledExpressions implements RowExpressions {
                         allocator)
                 .rewrite(written);
         return LambdaCaptureDesugaringRewriter.rewrite(translated, allocator);
+    }
+
+    private io.trino.sql.tree.Expression withoutLengthsOfTimes(
+            io.trino.sql.tree.Expression written, Analysis analysis) {
+        return ExpressionTreeRewriter.rewriteWith(
+                new ExpressionRewriter<Void>() {
+                    @Override
+                    public Cast rewriteCast(Cast cast, Void context, ExpressionTreeRewriter<Void> rewriter) {
+                        return new Cast(
+                                cast.getLocation().orElseThrow(),
+                                rewriter.rewrite(cast.getExpression(), context),
+                                cutsATime(cast, analysis) ? parser.createType("varchar") : cast.getType(),
+                                cast.isSafe());
+                    }
+                },
+                written);
+    }
+
+    private static boolean cutsATime(io.trino.sql.tree.Expression part, Analysis analysis) {
+        return part instanceof Cast cast
+                && analysis.getType(cast) instanceof VarcharType text
+                && !text.isUnbounded()
+                && TextMends.ignoresLength(analysis.getType(cast.getExpression()));
     }
 
     private static TrinoException notOfOneRow(String what) {

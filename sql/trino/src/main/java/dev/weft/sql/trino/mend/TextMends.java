@@ -59,7 +59,7 @@ public final class TextMends {
                 MethodHandles.filterReturnValue(whole, MethodHandles.insertArguments(cut, 1, text.getBoundedLength())));
     }
 
-    private static boolean ignoresLength(Type from) {
+    public static boolean ignoresLength(Type from) {
         return from instanceof TimestampType
                 || from instanceof TimestampWithTimeZoneType
                 || from instanceof TimeWithTimeZoneType;
