@@ -26,6 +26,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Published versions](published-versions.md) | How a bad night is kept out of production, and undone |
 | [Definitions by version](definitions-by-version.md) | How versions differ in definition, and how a model is widened, refitted or promoted |
 | [Attached sources](attached-sources.md) | How a job holds still what Weft does not own |
+| [One decision to publish](one-decision-to-publish.md) | Why a version carries its own verdict, and hands it on |
 | [Searching](searching.md) | How trials share a scan, and why they are ordinary jobs |
 | [Scoring](scoring.md) | How a model that fits on no node predicts, on every core, and in an expression |
 | [Explaining and drift](explaining-and-drift.md) | What each column adds to a prediction, and when rows count as having drifted |
@@ -70,6 +71,9 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |
 | [Iceberg's pointers](iceberg-pointers.md) | Why the catalog decides a commit to a folder, which only shows it |
 | [Loading files](loading-files.md) | One commit for any number of CSV or Parquet files |
+| [The meaning of values](meaning-of-values.md) | One place that decides whether a loaded value keeps it |
+| [Whole reads](whole-reads.md) | What a deletion in an attached catalog may rest on |
+| [The identity of sources](identity-of-sources.md) | How a model knows what has fed it, whatever is renamed or restored |
 | [Unloading](unloading.md) | The nodes encode the pieces of a file, and the client joins them |
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
 | [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |
@@ -89,6 +93,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Small groups on planned triples](small-groups.md) | Sealing, shared repair and balancing, and what they cost in the chance of a loss |
 | [Collecting files](collection.md) | Deleting within seconds, and never a file that is needed |
 | [Kept files](kept-files.md) | A day's grace for what nothing needs, which costs no room |
+| [One time for the catalog](catalog-time.md) | Dates by the median clock, and ages by time that was seen to pass |
 | [Missing mounts](missing-mounts.md) | How a disk that is not mounted is told from one that was replaced |
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |
 | [Starting from cached classes](class-caches.md) | A cache that the agents can live with, and what else a start spent its time on |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 561, 543 are fixed and 18 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 673, 643 are fixed and 30 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -12,8 +12,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [The only gateway silently forgets changes if its log loses whole entries at its end and its mark is lost too](cleanly-cut-log-passes-for-whole.md) |  | **open** |
 | LOSS | [An election on full disks destroyed the catalog](election-on-full-disks-destroyed-the-catalog.md) | H12 | fixed |
 | LOSS | [A gateway that had lost its disk passed for a sound one once it knew a term, so confirmed changes were lost without a word](empty-gateway-that-had-voted-passed-for-a-sound-one.md) |  | fixed |
+| LOSS | [Gateways on empty folders founded a new cluster beside the running workers of the old one](empty-gateways-founded-a-second-cluster.md) | Q11 | fixed |
 | LOSS | [Entries that a gateway had cut from its log could stay on its disk, and displace acknowledged ones](entries-that-were-cut-could-stay-on-the-disk.md) |  | fixed |
 | LOSS | [Any error while a gateway started counted as damage, and its sound catalog was set aside](failed-start-discarded-the-catalog.md) | B5 | fixed |
 | LOSS | [A reopened replica could acknowledge an entry that was only in the system's cache](failed-sync-was-forgiven.md) |  | fixed |
@@ -21,6 +23,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [In a cluster with few workers, a gateway that is resumed from a snapshot of its memory can undo a confirmed change](gateway-resumed-from-memory-forgets-commits.md) |  | **open** |
 | LOSS | [A gateway that was resumed from a snapshot of its memory could undo a confirmed change, although workers were running](gateway-resumed-from-memory-undid-commits.md) |  | fixed |
 | LOSS | [A gateway gave up what it had been sent, and the recovery then went on from another's damaged log](gateway-went-back-for-the-stump-of-another.md) |  | fixed |
+| LOSS | [If most gateways start on old disks, or all on empty ones, they serve without their later changes unless a worker objects within seconds](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
 | LOSS | [Gateways went on by themselves without commits of which a leader had told them](gateways-went-on-without-commits-that-they-were-told-of.md) |  | fixed |
 | LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |
 | LOSS | [A worker that knew of the only gateway's lost changes was not believed once that gateway had restarted again](late-witness-of-an-old-disk-is-not-believed.md) |  | fixed |
@@ -32,8 +35,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [An older release opened a newer one's folders, and deleted its tagged versions](older-release-deleted-tagged-versions.md) | J2 | fixed |
 | LOSS | [One flipped bit, or one zeroed sector, silently cut a single gateway's log](only-log-was-cut-silently.md) | B3 | fixed |
 | LOSS | [After `weft recover` from a gateway that was behind, a table that only had inserts could not be read](recover-found-its-files-collected.md) | B4 | fixed |
+| LOSS | [After a leader is resumed from a snapshot, `weft recover` can give up its last confirmed changes although a running gateway has them](recovery-can-take-an-unconfirmed-branch.md) |  | **open** |
 | LOSS | [A recovery from a gateway that was still catching up could name files that were gone](recovery-from-a-half-caught-up-gateway-lacks-files.md) |  | fixed |
 | LOSS | [A recovery from an old, damaged or half-filled disk named files that were deleted, and said nothing](recovery-from-an-old-disk-names-deleted-files.md) |  | fixed |
+| LOSS | [`weft recover` gave up confirmed changes that a running gateway had](recovery-passed-over-a-running-gateway.md) | Q5 | fixed |
 | LOSS | [A recovery took a gateway back to the stump that damage had left of its log](recovery-went-back-to-what-damage-had-left.md) |  | fixed |
 | LOSS | [One slow sync of the catalog's image made all gateways throw their catalogs away](slow-image-discarded-the-catalog.md) | B23 | fixed |
 | LOSS | [A damaged log that has also lost its mark passed for a whole catalog in a recovery](stump-without-its-mark-passes-for-whole.md) |  | fixed |
@@ -47,26 +52,34 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One damaged identity file kept the whole cluster down after a loss of power](damaged-identity-stopped-the-cluster.md) | K1 | fixed |
 | HANG | [A drained gateway that woke up could lead, and then nothing trained](drained-gateway-led.md) | B14 | fixed |
 | HANG | [A gateway that could not save its term never called another election](election-died-on-a-failed-write.md) | B2 | fixed |
+| HANG | [With one gateway down, a crash of another together with the only worker can stop the catalog until the first returns](empty-panel-keeps-a-restart-from-its-witness.md) |  | **open** |
 | HANG | [One failed write to the catalog's log stopped the catalog until someone restarted it](failed-log-write-stopped-the-catalog.md) | B1, H9 | fixed |
 | HANG | [A gateway that was absent during a recovery never rejoined](gateway-never-rejoined-after-a-recovery.md) | B10 | fixed |
 | HANG | [Several gateways could not all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | fixed |
 | HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
 | HANG | [Gateways that have moved cannot be recovered if no log has a commit that one of them knows of](moved-gateways-cannot-give-up-a-commit.md) |  | **open** |
+| HANG | [Witnesses that returned at other addresses were never found, and the catalog stayed stopped](moved-witnesses-were-never-found.md) |  | fixed |
 | HANG | [The only gateway could never change its address](only-gateway-could-not-move.md) | B24 | fixed |
 | HANG | [A replica that failed again just after it was reopened needed both other gateways](reopened-replica-could-forget-its-promises.md) |  | fixed |
 | HANG | [A gateway whose replica closed itself after a disk error could stay out until it was restarted](replica-that-closed-itself-never-came-back.md) |  | fixed |
 | HANG | [A flipped bit in the leader's image kept a replaced gateway out](rotten-image-kept-a-gateway-out.md) | B13 | fixed |
+| HANG | [Jurors whose disks had failed kept their seats, so one death stopped the only gateway](sick-jurors-kept-their-seats.md) | Q9 | fixed |
 | HANG | [One slow check of the catalog's files put off the next by a hundred times as long](slow-check-put-off-the-next.md) |  | fixed |
 | HANG | [Several gateways hold no leader while most of them take over 1.5 s for a sync](slow-disks-hold-no-leader.md) |  | **open** |
 | HANG | [While a sync took over 1.5 s, no change was ever confirmed](slow-syncs-confirmed-nothing.md) | B20 | fixed |
+| HANG | [Workers whose syncs take seconds keep the only gateway from writing, and several gateways from replacing a dead leader](slow-witnesses-stop-the-catalog.md) | Q8, Q10 | **open** |
 | HANG | [A single gateway did not start after a torn write, and accepting the damage often did not work](torn-entry-stopped-the-only-gateway.md) | B11 | fixed |
 | HANG | [A worker at a former gateway's address kept its vote from ever being replaced](worker-at-a-gateways-address-kept-its-vote.md) |  | fixed |
 | HANG | [A worker whose joining was lost in a recovery stayed out, and nothing said so](worker-stayed-out-after-a-recovery.md) | H10 | fixed |
+| PROMISE | [`weft away` allowed a stop that halted the catalog](away-allowed-a-stop-that-halted-the-catalog.md) | Q6 | fixed |
 | PROMISE | [One flipped bit in a copy of a node's identity passed for a newer format, and stopped the node](flipped-bit-passed-for-a-newer-format.md) |  | fixed |
+| PROMISE | [`weft status` shows a gateway as well although the others cannot reach its port P+400](gateway-cut-from-the-log-is-shown-as-well.md) |  | **open** |
 | PROMISE | [Without a majority, listings took up to 76 s to fail](listings-took-a-minute-to-fail.md) | H8 | fixed |
 | PROMISE | [A gateway's folder at another address silently became a worker, and its seat could never be filled](moved-gateway-lost-its-vote.md) | B15 | fixed |
 | PROMISE | [A new gateway took the vote of one that had just come back, and a dead one kept its own](new-gateway-took-the-vote-of-a-returning-one.md) |  | fixed |
+| PROMISE | [One rack could get most of the witnesses, so that its loss stopped the catalog](one-rack-had-most-witnesses.md) | Y10 | fixed |
 | PROMISE | [Without a majority, many statements that were sent at once took minutes to fail](queued-statements-outlasted-an-outage.md) |  | fixed |
+| PROMISE | [A node whose clock was reset could not join over encrypted links](reset-clock-keeps-a-node-out-of-encrypted-links.md) |  | fixed |
 | PROMISE | [With one of three gateways down, restarting a second stopped the catalog, although workers were running](restart-with-a-gateway-down-stopped-the-catalog.md) |  | fixed |
 | PROMISE | [In a cluster without workers, with one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |
@@ -80,11 +93,17 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [IN and NOT IN over several columns ignored the NULLs in a subquery's rows, and DELETE removed rows that it did not name](in-over-several-columns-ignored-nulls.md) | D5 | fixed |
+| LOSS | [Anybody's drops purged everybody's dropped tables](later-drops-purge-dropped-tables.md) | M2, L1, V4, Y6 | fixed |
 | LOSS | [Statements about models committed inside a transaction, even a read-only one, and read outside its snapshot](models-changed-inside-a-transaction.md) | A1 | fixed |
+| LOSS | [npm's client took a refused statement for a success](npm-client-took-a-refusal-for-success.md) |  | fixed |
 | LOSS | [NULL <> ANY (subquery) was true, and DELETE removed those rows](null-differed-from-any.md) | D7 | fixed |
 | LOSS | [A NULL in an IN list of consecutive values matched the rows that were NULL, and DELETE removed them](null-in-a-list-matched-null.md) | D1 | fixed |
+| LOSS | [A partial cancel committed a part of a write](partial-cancel-committed-part-of-a-write.md) |  | fixed |
 | LOSS | [A row that held a NULL got the wrong answer from a list of rows, and DELETE removed rows that it did not name](row-with-a-null-in-a-list-of-rows.md) |  | fixed |
+| LOSS | [Restarting a roomy node beside one short disk purged all history](silent-node-purges-history.md) | Y1 | fixed |
 | LOSS | [A time that was cast to a short text was stored whole and read cut](time-was-stored-beyond-its-text-type.md) | M1 | fixed |
+| LOSS | [`USE` of a name with other letters than ASCII's entered another schema](use-entered-another-schema.md) |  | fixed |
+| LOSS | [One wrong clock ended dropped tables and earlier versions](wrong-clock-ends-history.md) | Q2, M3, L3 | fixed |
 | WRONG | [Conditions on arrays and rows that hold a NULL or a NaN passed the wrong rows](arrays-with-nulls-were-taken-to-be-in-order.md) |  | fixed |
 | WRONG | [A write to an attached catalog could begin its commit after SETTLE WRITES had succeeded](attached-commit-began-after-the-settling.md) |  | fixed |
 | WRONG | [A commit that had begun in an attached catalog could take effect after SETTLE WRITES](attached-commit-outlives-the-settling.md) |  | fixed |
@@ -96,6 +115,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Trino's JavaScript client got no rows from a repeated query or a lookup](clients-missed-rows-in-the-first-reply.md) |  | fixed |
 | WRONG | [A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column](comparison-of-rows-was-taken-for-never-null.md) | D3 | fixed |
 | WRONG | [A NULLIF or a CASE among the items of an IN list changed the answer for the other items](computed-item-of-a-list-overwrote-the-value.md) |  | fixed |
+| WRONG | [The console rounded times to milliseconds](console-rounded-times.md) |  | fixed |
 | WRONG | [A filter on a text cast to a date lost the years that do not have four digits](dates-as-texts-were-lost-outside-four-digits.md) |  | fixed |
 | WRONG | [A decimal just beyond the middle of two reals became the farther one](decimal-became-the-farther-real.md) |  | fixed |
 | WRONG | [Two different subqueries were taken for one](different-subqueries-were-taken-for-one.md) |  | fixed |
@@ -136,15 +156,18 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [from_unixtime took NaN for the first moment of 1970](nan-was-the-first-moment-of-1970.md) |  | fixed |
 | WRONG | [A JSON number such as 1.0E10 differed from itself once it had been extracted](one-json-number-gets-two-spellings.md) |  | fixed |
 | WRONG | [Between precise timestamps with a zone, days and months were counted in UTC](precise-timestamps-counted-months-in-utc.md) |  | fixed |
+| WRONG | [`PREPARE` swapped the parameters of `trim`](prepare-swapped-the-parameters-of-trim.md) |  | fixed |
 | WRONG | [A `WITH` query or a view that a statement used twice had two results](query-used-twice-had-two-results.md) |  | fixed |
 | WRONG | [A window's range held the wrong rows near midnight, and beside a NaN](range-frame-missed-rows-near-midnight-or-nan.md) |  | fixed |
 | WRONG | [A window's `RANGE` over a decimal of 38 digits took rows beyond its offset](range-over-a-wide-decimal-was-rounded.md) |  | fixed |
+| WRONG | [A wrong clock or a pause made reads by time give the wrong version](reads-by-time-go-by-each-gateways-clock.md) | Q3, L4, L2 | fixed |
 | WRONG | [A recursion with an inner `WITH` repeated its first step](recursion-repeated-its-first-step.md) | O2 | fixed |
 | WRONG | [In a recursion, a column showed the next column's values](recursion-showed-another-columns-values.md) | O7 | fixed |
 | WRONG | [A right or full join with a LATERAL, an UNNEST or a JSON_TABLE repeated or lost rows](right-join-repeated-the-rows-of-a-lateral.md) |  | fixed |
 | WRONG | [Four or more sums of a CASE tested their conditions once for all equal values](row-of-sums-tested-its-conditions-once.md) |  | fixed |
 | WRONG | [The rows of ORDER BY with FETCH FIRST WITH TIES came unsorted](rows-with-ties-came-unsorted.md) |  | fixed |
 | WRONG | [A sequence of precise timestamps went beyond its end](sequence-of-timestamps-passed-its-end.md) |  | fixed |
+| WRONG | [A shared answer kept yesterday's date in a zone with an odd offset](shared-answer-kept-yesterdays-date.md) |  | fixed |
 | WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
 | WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
 | WRONG | [Around a subquery with an OFFSET, FETCH FIRST WITH TIES gave other rows](ties-were-chosen-among-skipped-rows.md) |  | fixed |
@@ -155,18 +178,26 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
 | WRONG | [Two distinct counts over an Iceberg table lost the group whose key is NULL](two-distinct-counts-lost-the-group-of-null.md) |  | fixed |
 | WRONG | [width_bucket put a value that was within its bounds outside them](value-within-the-bounds-had-no-bucket.md) |  | fixed |
+| WRONG | [The variance of numbers beyond 1e154 is NaN](variance-of-huge-numbers-is-nan.md) |  | **open** |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
+| HOLE | [The address of a refusal answered for any statement](address-of-a-refusal-answered-for-any-statement.md) |  | fixed |
 | CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
+| HANG | [On full disks, versions that were no longer kept never freed their room](full-disks-keep-expired-versions.md) | Y4 | fixed |
 | HANG | [A cast of a number with a huge exponent to a decimal did not end](huge-exponent-held-up-a-cast.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
+| PROMISE | [A busy gateway forgets a result whose reader pauses for ten seconds before its last reply](busy-gateway-forgets-a-result-that-is-being-read.md) |  | **open** |
+| PROMISE | [Statements run out of memory when nodes' clocks are months or years apart](clocks-years-apart-fail-statements.md) |  | **open** |
 | PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches failed](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | fixed |
+| PROMISE | [A DELETE failed with an internal error beside a widening and an INSERT](delete-fails-beside-a-widening.md) | M4 | fixed |
 | PROMISE | [A statement that waited for an equal one was refused after two minutes](follower-of-a-long-query-was-refused.md) | O6 | fixed |
+| PROMISE | [JDBC could not read the metadata of a prepared `TRAIN`](jdbc-could-not-describe-a-training.md) |  | fixed |
 | PROMISE | [`JOIN LATERAL ... USING` gave an internal error](lateral-with-using-was-an-internal-error.md) |  | fixed |
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |
 | PROMISE | [A part of a text failed if its length was near the greatest integer](longest-substring-failed.md) |  | fixed |
+| PROMISE | [With passwords, npm's client cannot cancel its statement](npm-client-cannot-cancel-with-passwords.md) |  | **open** |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
 | PROMISE | [A prepared view was stored with its question mark](prepared-view-kept-its-question-mark.md) |  | fixed |
 | PROMISE | [With all workers down, a query failed without saying that it can be retried](query-without-workers-gave-no-advice.md) |  | fixed |
@@ -177,10 +208,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A recursion over a ranked view had too many stages](shared-results-used-up-the-stages.md) | O10 | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A small `INSERT` into a table without a layout can write a file on each node](small-insert-writes-a-file-on-each-node.md) | M6 | **open** |
+| PROMISE | [A few unusual statements get an internal error](some-statements-get-an-internal-error.md) |  | **open** |
 | PROMISE | [A worker merged nothing until a query had reached it](started-workers-merged-nothing.md) | Y8 | fixed |
 | PROMISE | [A query that is stopped while it fills a shared cache fails those that wait for the same entry](stopped-loader-fails-those-that-wait-for-it.md) |  | **open** |
+| PROMISE | [A node that was stopped failed others' statements with an internal error](stopping-node-gave-an-internal-error.md) |  | fixed |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
 | PROMISE | [A model's query was refused if it chose rows with ties that held a map](ties-over-maps-were-refused-in-a-source.md) |  | fixed |
+| PROMISE | [A transaction lost the version that it had read by time](transaction-loses-a-version-read-by-time.md) | M5 | fixed |
 | PROMISE | [Comparing a truncated time with a constant in its type's first year failed](truncated-time-compared-with-the-first-year-fails.md) |  | fixed |
 | PROMISE | [TRY let the overflow of a cast or a division through](try-let-an-overflow-through.md) |  | fixed |
 | PROMISE | [A `UNION ALL` of a table and a table function failed](union-with-a-table-function-failed.md) | Z11 | fixed |
@@ -203,6 +237,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A retiring group could take a file and then be deleted](retiring-group-took-a-file.md) |  | fixed |
 | LOSS | [Two disks that ended up in one machine became one copy](two-disks-in-one-machine-became-one-copy.md) |  | fixed |
 | LOSS | [While a drain waited, writes were confirmed with one copy](waiting-drain-left-new-files-one-copy.md) | B6 | fixed |
+| LOSS | [A whole restore destroyed all dropped tables](whole-restore-destroys-dropped-tables.md) | R1 | fixed |
 | LOSS | [A version that was written while two of three nodes lacked their disks was lost when the disks returned](write-was-lost-when-two-of-three-disks-returned.md) |  | fixed |
 | LOSS | [Writes are out of reach if all their holders started without their disks one after another, and the disks are put back together](writes-are-lost-if-disks-replaced-in-turn-return-together.md) |  | **open** |
 | LOSS | [Writes were confirmed on nodes that had started without their disks, and were lost when the disks returned](writes-on-nodes-without-their-disks-were-lost.md) | B22 | fixed |
@@ -216,6 +251,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
 | HANG | [A dead node could not be drained, nor a dead gateway replaced, while a long job ran](running-job-held-up-the-drain-of-a-dead-node.md) |  | fixed |
+| PROMISE | [A backup held versions beyond keep_versions, with deleted rows](backup-holds-uncounted-versions.md) | R5 | fixed |
 | PROMISE | [Tables' files moved to and fro for as long as a job ran](balancer-chased-a-jobs-files.md) |  | fixed |
 | PROMISE | [While some manifest was lost, a reader whose snapshot had expired was told that its file was lost](collected-file-is-called-lost-beside-a-lost-manifest.md) |  | fixed |
 | PROMISE | [`CREATE MODEL` reported a lack of machines as the user's mistake](commands-blamed-the-user-for-dead-nodes.md) |  | fixed |
@@ -245,7 +281,14 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [Replacing a model took away its tagged versions, grants and schedule without a word](replacing-a-model-dropped-its-tags.md) |  | fixed |
+| WRONG | [A class moved after a restore and a refit, and refits passed the limit of classes](a-class-moved-after-a-restore.md) | T4, V12 | fixed |
+| WRONG | [A refit left a date or a vector constant, and removed the warning](a-refit-left-constant-inputs-dead.md) | T7 | fixed |
+| WRONG | [A refit before `TRAIN` let a corrupt night be published](a-refit-let-a-corrupt-night-be-published.md) | T1 | fixed |
+| WRONG | [A refit was published though it predicted otherwise](a-refit-published-other-predictions.md) | T2, T8 | fixed |
+| WRONG | [A withheld version was published by a clone, or by a second `TRAIN`](a-verdict-did-not-stay-with-its-version.md) | T3, T13 | fixed |
 | WRONG | [The real amounts in a column of zeros were taken for wild](amounts-among-zeros-were-taken-for-wild.md) |  | fixed |
+| WRONG | [A model from a backup of format 1 scored with its withheld version](an-old-backup-forgot-a-withheld-result.md) |  | fixed |
+| WRONG | [The ONNX export of an 8-bit model gave another class in 1% of the rows](an-onnx-export-left-out-the-rounding-to-8-bits.md) |  | fixed |
 | WRONG | [The AUC ignored the rows' weights](auc-ignored-weights.md) |  | fixed |
 | WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
 | WRONG | [A model with class weights was published and stopped by a loss without them](class-weights-misled-publishing.md) |  | fixed |
@@ -253,8 +296,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Copies of a row were fed together, so a large source of repeated rows trained a bad model](copies-of-a-row-were-fed-together.md) |  | fixed |
 | WRONG | [`clip_norm` left out a dense table if another of its family had a row for each key](dense-table-was-left-out-of-the-clipped-norm.md) |  | fixed |
 | WRONG | [The documents gave the wrong id for an embedded UUID](documented-id-of-a-uuid-was-wrong.md) | F6 | fixed |
+| WRONG | [`drift` missed amounts and some categories, and took another type for a change](drift-missed-changes-and-saw-one-in-a-type.md) | T6, T11 | fixed |
 | WRONG | [An older query whose equalities the optimizer made into a list with a NULL was taken for plain](equalities-with-a-null-passed-for-plain.md) |  | fixed |
 | WRONG | [A prediction that took the gradient of a mean depended on how many rows were scored with it](gradient-of-a-mean-depended-on-other-rows.md) |  | fixed |
+| WRONG | [In `'mixed'` and `'int8'`, half of a maximum's gradient was lost](half-of-a-rounded-maximums-gradient-was-lost.md) | S4 | fixed |
 | WRONG | [The held-out loss of very small or large labels was 0 or infinite](held-out-loss-left-the-range-of-a-float.md) |  | fixed |
 | WRONG | [A holdout kept the copies of a row together if rows began to repeat only after `CREATE MODEL`](holdout-keeps-copies-together-that-come-later.md) |  | fixed |
 | WRONG | [A holdout without an id took all copies of a row or none](holdout-took-all-copies-of-a-row.md) | F3 | fixed |
@@ -279,6 +324,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored version predicted otherwise than its original](restored-version-predicted-otherwise.md) |  | fixed |
+| WRONG | [Held-out rows changed sides when a column got another type](rows-changed-sides-with-a-type.md) | S1, T5 | fixed |
+| WRONG | [A job's counts left out the rows that a condition held out](rows-held-out-by-a-condition-were-not-counted.md) | T9 | fixed |
 | WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
 | WRONG | [Scoring took another type, and encoded it differently](scoring-encoded-another-type-differently.md) |  | fixed |
 | WRONG | [`clip_norm` left out a dense table whose size was computed from `key_space`](size-computed-from-key-space-escaped-clipping.md) |  | fixed |
@@ -287,7 +334,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A source's `ln`, `exp` or `sin` made the weights depend on the processor](source-functions-depended-on-the-processor.md) | F7 | fixed |
 | WRONG | [A model's query ran in UTC and American English, whatever its author's zone and language](source-ignored-the-clients-zone-and-language.md) | F2 | fixed |
 | WRONG | [State that was named like a moment was left out of files](state-named-like-a-moment-was-not-exported.md) | F6 | fixed |
+| WRONG | [A stored `TRANSFORM` that cast a time to a short text lost its categories](stored-transform-lost-its-categories.md) |  | fixed |
 | WRONG | [A source's sum of the type NUMBER depended on the order of its rows](sum-of-numbers-depended-on-the-order-of-rows.md) |  | fixed |
+| WRONG | [`thresholds` and `calibration_error` dropped the rows of unknown classes](thresholds-dropped-rows-of-unknown-classes.md) | T10 | fixed |
 | WRONG | [Tables that tied for the `max` of a union got unequal gradients](ties-in-a-union-got-unequal-gradients.md) | F6 | fixed |
 | WRONG | [`TRANSFORM` was computed in the types of the scored input](transform-used-the-types-of-the-input.md) | F4, F6 | fixed |
 | WRONG | [An unseen category or a first NULL had a random effect](unseen-category-had-a-random-effect.md) |  | fixed |
@@ -298,7 +347,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A client in another zone got other scores without a word if `TRY_CAST`, `JSON_VALUE` or an aggregate's lambda read the zone](zone-was-read-unseen-inside-calls.md) |  | fixed |
 | CRASH | [A job published a version that nobody could read](unreadable-version-was-published.md) | C14 | fixed |
 | HANG | [The numbering of copies made a large join's slices worse, and its job stalled for good](numbered-copies-spoiled-the-slices.md) |  | fixed |
-| PROMISE | [`training_batch` refuses the iterations that follow the last kept version of their run](batches-after-a-runs-last-kept-version-are-forgotten.md) |  | **open** |
+| PROMISE | [A valid program could not be planned for some numbers of nodes](a-program-could-not-be-planned-on-some-numbers-of-nodes.md) | S2 | fixed |
+| PROMISE | [`training_batch` refused the iterations that followed the last kept version of their run](batches-after-a-runs-last-kept-version-are-forgotten.md) |  | fixed |
 | PROMISE | [training_batch failed for an id that is a precise timestamp](batches-of-precise-timestamps-could-not-be-listed.md) |  | fixed |
 | PROMISE | [Cancelling one `predict` failed other users' queries on that version](cancelled-predict-failed-other-users.md) | J6 | fixed |
 | PROMISE | [A clone of a version that was out of reach did not say that it can be retried](clone-of-a-version-out-of-reach-gave-no-advice.md) |  | fixed |
@@ -316,6 +366,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A limit came after scoring unless every column was selected](limit-came-after-scoring.md) |  | fixed |
 | PROMISE | [A model on another user's view was refused once the table was large](model-on-a-large-shared-view-was-refused.md) | G4 | fixed |
 | PROMISE | [A label of NaN became a class](nan-label-became-a-class.md) | F12 | fixed |
+| PROMISE | [In a source of over two million rows, no key was rare](no-key-was-rare-in-a-large-source.md) | S3 | fixed |
 | PROMISE | [A lost version could not be computed again once today's query no longer ran](no-recomputing-once-the-source-was-gone.md) | C16 | fixed |
 | PROMISE | [A job with a holdout could fail for memory once a large source of vectors had repeated rows](numbering-copies-of-large-vectors-runs-out-of-memory.md) |  | fixed |
 | PROMISE | [A job that ran across the upgrade was not checked for the iterations before its oldest kept version](older-job-is-checked-only-since-its-oldest-version.md) |  | fixed |
@@ -323,6 +374,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
+| PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |
 | PROMISE | [A column without a name stopped a model once its source was sliced](unnamed-column-stopped-a-grown-source.md) | F8 | fixed |
 | PROMISE | [A model with a holdout, rows that repeat and a column without a name could not be trained](unnamed-column-stopped-a-holdout-of-copies.md) |  | fixed |
 | PROMISE | [`weft_models_withheld` fell to 0 once the job of a withheld result was forgotten](withheld-result-was-forgotten-with-its-job.md) |  | fixed |
@@ -335,13 +387,18 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A backup deleted the last copy of a lost version, if that had got its third copy since the backup before](backup-deleted-a-version-that-had-got-its-third-copy.md) |  | fixed |
 | LOSS | [Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared](catalog-service-deletes-foreign-files.md) |  | fixed |
 | LOSS | [A REST service that applied a commit and then answered 429 could have the table destroyed](commit-that-was-told-to-slow-down-was-repeated.md) |  | fixed |
+| LOSS | [A commit to a REST catalog undid a rollback, or dropped the key of a new deletion](commit-to-a-service-did-not-assert-what-it-relied-on.md) | U5, U19 | fixed |
 | LOSS | [A server that ignored `If-None-Match` let one commit overwrite another, and a lost answer left a commit in doubt](conditional-writes-were-taken-on-trust.md) |  | fixed |
 | LOSS | [A backup with many emoji in its comments, or with one very large record, could never be restored](confirmed-backup-could-not-be-restored.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping or sweeping a copy of a table deleted the original's files](copy-in-a-catalog-service-destroyed-its-original.md) |  | fixed |
 | LOSS | [Through a catalog service, dropping a copy of a table that lay inside its original's folder deleted the original's files](copy-inside-its-original-destroyed-it.md) |  | fixed |
+| LOSS | [A drop deleted a user's copy of a data file](copy-of-a-file-passed-for-the-tables.md) | U14 | fixed |
+| LOSS | [An answer of S3 that broke off passed for an empty one, and a backup deleted the earlier backups' files](cut-answer-of-s3-passed-for-an-empty-one.md) | R7, R8 | fixed |
 | LOSS | [A deletion from a large Avro file took other rows](deletion-from-a-large-avro-file-took-other-rows.md) |  | fixed |
+| LOSS | [A drop through a service deleted a table that was renamed during its search](drop-deleted-a-table-that-was-renamed-twice.md) | U18 | fixed |
 | LOSS | [A drop deleted the data of another Iceberg table in the same folder, if the catalog did not list that table](drop-deleted-the-data-of-an-unlisted-lodger.md) |  | fixed |
 | LOSS | [CREATE TABLE AS was confirmed though the drop of another table of that name deleted its files](drop-deleted-the-files-of-a-new-table.md) |  | fixed |
+| LOSS | [A drop deleted the files of a table with `gc.enabled = false`](drop-ignored-gc-enabled.md) | U15 | fixed |
 | LOSS | [Through a Hive metastore or Glue, dropping a table that had lost all its versions deleted a later table in the same folder](drop-of-a-damaged-table-deletes-its-successor.md) |  | fixed |
 | LOSS | [A drop or a search for orphans deleted the data of another Iceberg table in the same folder, if that one kept its versions elsewhere](drop-takes-the-data-of-a-lodger-for-leftovers.md) |  | fixed |
 | LOSS | [Dropping a copy of an Iceberg table's folder deleted the original's files](dropping-a-copy-destroyed-the-original.md) | E3 | fixed |
@@ -351,13 +408,18 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [An equality delete by a nested field hid every row](equality-delete-by-a-nested-field-hid-every-row.md) |  | fixed |
 | LOSS | [Through a catalog service, expire_snapshots deleted files outside the table's folder](expired-snapshots-took-other-tables-files.md) |  | fixed |
 | LOSS | [Expiring snapshots deleted deletion vectors that were in use](expiring-snapshots-deleted-live-deletion-vectors.md) |  | fixed |
+| LOSS | [`expire_snapshots` deleted files that its table still needed](expiry-deleted-files-in-use.md) | U11, U12 | fixed |
+| LOSS | [A gateway without the shared mount confirmed a table on its own disk](gateway-without-the-mount-confirmed-a-table.md) | U17 | fixed |
 | LOSS | [Iceberg confirmed a write whose files only one node could see](iceberg-committed-files-that-it-could-not-see.md) | E24 | fixed |
 | LOSS | [A DELETE of a range also deleted the Iceberg partition of NULL](iceberg-delete-took-the-partition-of-null.md) |  | fixed |
 | LOSS | [Infinity in an Iceberg partition column was stored as zero](iceberg-partition-of-infinity-became-zero.md) |  | fixed |
 | LOSS | [A request of a drop that reached S3 only after the drop had ended deleted a file of the next table of that name](late-deletion-strikes-the-next-table.md) |  | fixed |
+| LOSS | [A locale that is not installed made a load skip files, and an unload run another query](locale-mangled-names-and-arguments.md) | W1, W18 | fixed |
 | LOSS | [A search for orphans deleted the data of another Iceberg table in the same folder, if the catalog did not list that table](lodger-outside-the-catalog-is-not-seen.md) |  | fixed |
 | LOSS | [A search for orphans deleted the data files of another Iceberg table below its folder data](nested-table-lost-its-data-files.md) |  | fixed |
+| LOSS | [Four forms of Parquet were not read as their writers meant](parquet-meant-something-else.md) | W4, W5, W6, W15 | fixed |
 | LOSS | [A commit that was paused before its last step landed on the next Iceberg table of that name](paused-commit-landed-on-the-next-table.md) |  | fixed |
+| LOSS | [A read finished an earlier drop in a copy of the table](read-finished-a-drop-in-a-copy.md) | U4, U6 | fixed |
 | LOSS | [DROP SCHEMA CASCADE said that an Iceberg folder cannot do this, after it had deleted every table](refused-drop-schema-deleted-every-table.md) | E6 | fixed |
 | LOSS | [A refused CREATE MATERIALIZED VIEW deleted a whole folder of an Iceberg catalog](refused-view-deleted-a-folder.md) | E1 | fixed |
 | LOSS | [A commit that was sent to a catalog service twice left the table unreadable](repeated-commit-to-a-service-destroyed-the-table.md) |  | fixed |
@@ -377,10 +439,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Through a catalog service, dropping a table that keeps its versions elsewhere deleted another table in its folder](table-with-versions-elsewhere-deleted-its-neighbour.md) |  | fixed |
 | LOSS | [Two writers could both commit one Iceberg version, and one commit was lost](two-writers-committed-one-iceberg-version.md) |  | fixed |
 | LOSS | [An unload overwrote the file behind a planted link, or behind a link to its standard output](unload-wrote-through-a-planted-link.md) |  | fixed |
+| LOSS | [A version or a folder that could not be read counted as another table's, or as absent](unread-version-counted-as-another-tables.md) | U1, U2, U3 | fixed |
 | LOSS | [unregister_table deleted every version of an Iceberg table in a folder](unregistering-destroyed-an-iceberg-table.md) | E2 | fixed |
 | LOSS | [Under a truncation of a width above 2^30, filters missed rows of an Iceberg table](very-wide-truncation-hid-rows.md) |  | fixed |
 | LOSS | [A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name](withdrawn-creation-deleted-the-next-table.md) |  | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
+| WRONG | [One bad row ended the doubt about its column](bad-rows-hid-doubts.md) | W2 | fixed |
 | WRONG | [A bloom filter hid the rows of a widened column, and -0.0](bloom-filter-hid-rows.md) |  | fixed |
 | WRONG | [Codes that look like numbers became other values](codes-were-loaded-as-numbers.md) |  | fixed |
 | WRONG | [A column that only a few files of an attached folder had was left out in silence](column-of-few-files-was-not-seen.md) |  | fixed |
@@ -389,37 +453,59 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [One row that was cut off inside its quotes took thousands of good rows with it, and counted as one bad row](cut-off-row-swallowed-good-ones.md) | E22 | fixed |
 | WRONG | [Damaged Parquet was loaded, and could then break every answer that read it](damaged-parquet-was-loaded.md) | E20 | fixed |
 | WRONG | [--date-order mdy was ignored for dates with dots](date-order-was-ignored-for-dots.md) | E13 | fixed |
+| WRONG | [A `DELETE` of whole files reported another statement's count](delete-reported-another-statements-count.md) | U13 | fixed |
+| WRONG | [Early times and dates in ORC moved between engines](early-times-in-orc-moved-between-engines.md) | U9 | fixed |
 | WRONG | [A file outside the sample of 16 was silently forced into an attached table's types](files-outside-the-sample-were-converted.md) | E9 | fixed |
 | WRONG | [Read through its folder, a catalog service's Iceberg table could show a version that was never committed](folder-shows-a-version-that-its-service-never-committed.md) |  | fixed |
 | WRONG | [A folder of Parquet left out linked partitions, moved files and emptied files without a word](folder-table-skipped-files.md) | E11 | fixed |
+| WRONG | [With decimal commas in the files, the folder `rate=1.125` gave 1125 beside `rate=0.5`](folders-fraction-became-thousands.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg delete file brought a deleted row back and hid another](iceberg-delete-files-were-read-unchecked.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg table became another value, and a catalog service's tables had no check of values](iceberg-pages-were-read-unchecked.md) |  | fixed |
 | WRONG | [The import of a program that changes with the iteration predicted otherwise](import-of-a-changing-program-predicted-otherwise.md) |  | fixed |
 | WRONG | [An import zeroed a moment that PREDICT reads](import-zeroed-a-moment-that-predict-reads.md) |  | fixed |
 | WRONG | [An INSERT put files of the old columns into a replaced Iceberg table](insert-landed-in-a-replaced-iceberg-table.md) |  | fixed |
+| WRONG | [`IS NULL` on a field missed the rows whose row was NULL](is-null-missed-the-fields-of-null-rows.md) | U7 | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
 | WRONG | [A bound of the least number ruled out every truncated partition](least-number-ruled-out-every-truncated-partition.md) |  | fixed |
+| WRONG | [Lists as pandas and DuckDB print them were mangled in an append](lists-with-single-quotes-were-mangled.md) | W3 | fixed |
 | WRONG | [A load replaced a file's NULLs by its folder's value, and converted that value without a field's checks](load-changed-the-values-that-folders-name.md) | E23 | fixed |
 | WRONG | [A load rounded or converted values inside maps and rows that it refuses in a plain column](load-changed-values-in-maps-and-rows.md) | E15 | fixed |
+| WRONG | [A load of a folder took the draft of a killed unload for data](load-took-drafts-and-links-for-more-data.md) | W8 | fixed |
 | WRONG | [One NA made a column of numbers text](numbers-with-na-became-text.md) |  | fixed |
 | WRONG | [An old version of an Iceberg table was filtered by the new columns](old-iceberg-version-was-filtered-by-new-columns.md) |  | fixed |
+| WRONG | [A CSV file whose only column has quoted numbers or dates can become a table of text](one-quoted-column-stays-text.md) |  | **open** |
 | WRONG | [An Iceberg table of ORC moved some times before 1970 by a second](orc-moved-times-before-1970.md) |  | fixed |
+| WRONG | [Other programs' quotes and escapes made text of numbers and dates](other-programs-quotes-made-text.md) |  | fixed |
 | WRONG | [A Parquet catalog inside an Iceberg table showed its deleted rows](parquet-catalog-read-the-inside-of-an-iceberg-table.md) | E29 | fixed |
 | WRONG | [A load of Parquet cut the trailing spaces off a text that was too long for its column](parquet-load-cut-off-spaces.md) |  | fixed |
 | WRONG | [A Parquet column whose meaning is in the footer's notes was misread](parquet-meant-more-than-its-types.md) |  | fixed |
+| WRONG | [Times just after 2262-04-11 were written to Parquet as times in 1677](parquet-wrapped-the-last-nanoseconds.md) | W11 | fixed |
 | WRONG | [An attached folder showed the partition Z%C3%BCrich as ZÃ¼rich](partition-values-were-mangled.md) | E8 | fixed |
 | WRONG | [Iceberg partitions of nanoseconds could not be filtered](partitions-of-nanoseconds-could-not-be-filtered.md) |  | fixed |
 | WRONG | [A reader got no rows and no error while a folder of Parquet was dropped and written again](reader-saw-an-empty-folder-table.md) | E10 | fixed |
+| WRONG | [A renamed column of an Iceberg table showed another column's values](renamed-column-showed-anothers-values.md) | U8 | fixed |
 | WRONG | [A file of an attached folder that was replaced within a second could keep its old columns in a gateway's memory](replaced-file-kept-its-remembered-columns.md) |  | fixed |
+| WRONG | [A statement read a file of Parquet that was replaced after its listing](replaced-parquet-file-was-read-in-silence.md) |  | fixed |
 | WRONG | [A restore changed a view whose text held the name of a file](restore-changed-a-text-that-named-a-file.md) |  | fixed |
 | WRONG | [A row was read as NULL once the fields in its file were dropped](row-without-its-stored-fields-was-read-as-null.md) |  | fixed |
+| WRONG | [A row could go to the header, or join others, without a note](rows-were-lost-to-headers-and-quotes-silently.md) | W12, W13 | fixed |
+| WRONG | [A shortened file of Avro hid rows of an Iceberg table, and the next write made that final](shortened-manifest-hid-rows.md) | U10 | fixed |
+| WRONG | [A span of hours became a time with an offset, and doubled carriage returns added rows](spans-and-line-ends-were-misread.md) |  | fixed |
 | WRONG | [Two stray quotes joined the rows between them](stray-quotes-joined-rows.md) |  | fixed |
 | WRONG | [A point between thousands was read as a decimal point](thousands-points-became-fractions.md) |  | fixed |
 | WRONG | [Two MERGEs inserted one key into two partitions of an Iceberg table](two-merges-inserted-one-key-into-two-partitions.md) |  | fixed |
+| WRONG | [The uncommitted files of a Spark stream were read as plain Parquet](uncommitted-files-of-spark-and-hive-were-read.md) | U16 | fixed |
+| WRONG | [An unload ran a write, and ran it again after losing its gateway](unload-repeated-a-write.md) | W16 | fixed |
 | WRONG | [`weft unload` took a gateway that was being stopped for the end of its rows](unload-took-a-stopping-gateway-for-the-end.md) |  | fixed |
+| WRONG | [Unloaded texts came back into a new table as numbers and dates](unloaded-texts-became-other-values.md) | W19 | fixed |
+| WRONG | [Through CSV into a new table, a column of texts such as `[1, 2]` can come back as arrays](unloaded-texts-come-back-as-arrays.md) |  | **open** |
+| WRONG | [Codes and long whole numbers were changed inside arrays, in folders' names and in some spellings](whole-numbers-and-codes-were-changed.md) | W7, W14 | fixed |
 | HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
 | HOLE | [An unload or an export over a file with an access control list opened it to the file's group](replaced-file-lost-its-access-control-list.md) |  | fixed |
+| CRASH | [A Parquet file with a large footer ended nodes, or was called damaged](large-footers-ended-nodes.md) | W9, W10 | fixed |
 | CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |
+| PROMISE | [An array of PostgreSQL with a word such as `lovin'` was refused](apostrophe-in-an-array-was-refused.md) |  | fixed |
+| PROMISE | [A backup sent its files to S3 without a checksum](backup-sent-no-checksum.md) |  | fixed |
 | PROMISE | [A backup to an address of S3 was confirmed, and lay in a local folder](backup-to-an-address-landed-in-a-local-folder.md) |  | fixed |
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
 | PROMISE | [An attached catalog's connector was shut down while it was still being made for a statement](connector-was-shut-down-while-it-was-made.md) |  | fixed |
@@ -434,19 +520,23 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [An IN of texts failed once an Iceberg table had a partition of NULL](iceberg-list-failed-beside-the-partition-of-null.md) |  | fixed |
 | PROMISE | [The name of a later partition kept an old Iceberg version from being read](later-partition-kept-an-old-iceberg-version-from-being-read.md) |  | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
+| PROMISE | [A lost race on an Iceberg table did not say that nothing was changed](lost-race-on-iceberg-was-no-conflict.md) |  | fixed |
 | PROMISE | [Sound Parquet files were refused, some as damaged or with a Java error](ordinary-parquet-was-refused.md) |  | fixed |
 | PROMISE | [Replacing an Iceberg table of format 3 was reported as in doubt](replacing-an-iceberg-table-of-format-3-was-in-doubt.md) |  | fixed |
 | PROMISE | [A creation of an Iceberg table that was restarted left its first attempt's files in the folder](restarted-creation-left-files-in-an-iceberg-table.md) |  | fixed |
 | PROMISE | [A rollback to equality deletes whose key had been dropped made an Iceberg table unreadable](rollback-brought-back-deletes-without-their-key.md) |  | fixed |
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [CSV as spreadsheets and Spark save it was refused or got other columns](saved-csv-was-refused.md) |  | fixed |
+| PROMISE | [Sound files were refused](sound-files-were-refused.md) | W17 | fixed |
 | PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |
+| PROMISE | [An `INSERT` of a low decimal into truncated partitions had an unknown outcome](truncated-decimal-failed-its-commit.md) |  | fixed |
 | PROMISE | [A commit to an attached Iceberg catalog whose answer was lost was called a failure](unanswered-commit-was-called-a-failure.md) |  | fixed |
 | PROMISE | [A gateway that died while it withdrew a new attached table left a table that gave errors](unconfirmed-table-outlives-its-gateway.md) |  | fixed |
 | PROMISE | [A large unload that lost its gateway failed on the next one](unload-failed-on-the-next-gateway.md) |  | fixed |
 | PROMISE | [An unload to Parquet dropped time zones without a word](unload-lost-time-zones-silently.md) |  | fixed |
 | PROMISE | [An unload refused `json` values that it used to write](unload-refused-json-that-a-cast-makes.md) |  | fixed |
 | PROMISE | [weft unload replaced a symbolic link by a file, and reset a file's permissions](unload-replaced-links-and-permissions.md) |  | fixed |
+| PROMISE | [An unload wrote three kinds of file that a load refused](unload-wrote-beyond-the-limits-of-a-load.md) | W20 | fixed |
 | PROMISE | [An unload wrote large values that a load then refused](unload-wrote-what-was-too-large-to-load.md) |  | fixed |
 | PROMISE | [weft unload wrote a row of CSV that weft load refused as a repeated header](unloaded-row-looked-like-a-header.md) |  | fixed |
 | PROMISE | [One view of another engine in an attached service failed every listing of columns](view-of-spark-failed-every-listing.md) |  | fixed |
@@ -458,10 +548,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | WRONG | [Around a loss of the majority, attached catalogs were denied, and listings left them out](attached-catalogs-vanished-without-a-majority.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
+| HOLE | [A source that was narrowed, restored or attached anew opened its model's keys](changed-sources-opened-a-models-keys.md) | V1, V2, V3, V5, V10 | fixed |
 | HOLE | [A clone showed the categories and keys that its original hid](clone-showed-a-hidden-source.md) | G13 | fixed |
 | HOLE | [A user who might only create Iceberg tables could write into every other table's folder](data-location-wrote-into-other-tables.md) | G12 | fixed |
 | HOLE | [A drained gateway that woke up took statements, which never reached the audit log](drained-gateway-served-outside-the-audit-log.md) |  | fixed |
+| HOLE | [`drift` told a user who may only score the source's exact counts](drift-told-a-scorer-the-sources-counts.md) | V7 | fixed |
 | HOLE | [The time that `EXPLAIN TRAIN` expected gave away how many rows a view hides](expected-time-counted-the-hidden-rows-of-a-view.md) |  | fixed |
+| HOLE | [`GRANT` ignored the client's catalog, and opened Weft's table of the same name](grant-ignored-the-current-catalog.md) |  | fixed |
 | HOLE | [A new grant opened what an earlier transaction's snapshot still held](grant-opened-an-earlier-snapshot.md) |  | fixed |
 | HOLE | [A stranger could guess passwords 300 times faster than their hash allows](guesses-skipped-the-hash.md) | G23 | fixed |
 | HOLE | [A table that was made `LIKE` another got that one's folders, past the check of who may choose them](like-inherited-another-tables-folders.md) |  | fixed |
@@ -477,6 +570,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A clone from an earlier release showed hidden inputs once its original was dropped](old-clone-outlived-the-date-of-its-inputs.md) |  | fixed |
 | HOLE | [Renaming a schema to a name with a capital let another user take all its tables](renamed-schema-could-be-taken-over.md) | G1 | fixed |
 | HOLE | [A restore kept the users and grants that the cluster had before](restore-kept-the-clusters-own-users.md) | E21 | fixed |
+| HOLE | [A restored view or model ran as a later user of its owner's name](restored-view-ran-as-a-later-user.md) | V6 | fixed |
 | HOLE | [After a REVOKE, a model's owner could list its batches again by dropping his own view](revoked-owner-listed-batches-by-dropping-a-view.md) |  | fixed |
 | HOLE | [After a REVOKE, a model's owner could read its keys and inputs again by changing his own view](revoked-owner-read-keys-by-dropping-a-view.md) |  | fixed |
 | HOLE | [A revoked owner read his model's keys in an old transaction, once he had replaced the model](revoked-owner-read-keys-in-an-old-transaction.md) |  | fixed |
@@ -490,9 +584,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A view in an attached catalog service ran with the rights of whichever user it named](view-of-a-service-ran-as-any-user.md) |  | fixed |
 | HOLE | [A view over a closed view of `VALUES` showed its hidden rows in plans and statistics](view-of-values-hid-nothing.md) | G15 | fixed |
 | PROMISE | [A column that was added under a view took its reader's old batches away](added-column-took-batches-from-a-views-reader.md) |  | fixed |
+| PROMISE | [The audit log named no table for the statements of models](audit-log-omitted-the-tables-of-models.md) | V9 | fixed |
 | PROMISE | [The audit log lost the events that it was writing if memory ran out just then](audit-writer-lost-what-it-had-taken.md) |  | fixed |
 | PROMISE | [`weft sql -f` ran nothing, and exited with 0, if a script's lines ended in a carriage return and the first was a comment](carriage-return-did-not-end-a-comment.md) | J5 | fixed |
 | PROMISE | [After the secret was changed, an attached catalog failed without saying why](catalog-under-another-secret-did-not-say-why.md) |  | fixed |
+| PROMISE | [A comment on a view, or an undone drop, took readers' rights to a model for good](comment-took-readers-rights-to-a-model.md) | V8 | fixed |
 | PROMISE | [A write that was cancelled after its commit was recorded as failed](committed-write-was-recorded-as-failed.md) | A6 | fixed |
 | PROMISE | [The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them](console-forgot-its-settings.md) | J5 | fixed |
 | PROMISE | [Without a majority, `weft status` on a guarded cluster did not name the missing gateways](guarded-status-hid-the-missing-gateways.md) |  | fixed |
@@ -506,15 +602,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [After a restore, analysts could no longer see the inputs of models that read a view](restore-took-rights-to-models-of-views.md) | E28 | fixed |
 | PROMISE | [After a restore, a user whose name had been reused did not count as having started her own jobs](restored-user-lost-sight-of-her-jobs.md) |  | fixed |
 | PROMISE | [`CREATE SCHEMA ... AUTHORIZATION` recorded any text as the owner](schema-could-be-made-in-anothers-name.md) | G8 | fixed |
+| PROMISE | [`SETTLE WRITES` missed the writes of the same user under other capitals](settling-missed-a-login-in-capitals.md) |  | fixed |
 | PROMISE | [A user could make herself, or anyone, impossible to drop](user-could-not-be-dropped.md) | G7 | fixed |
 | PROMISE | [A worker in the list of servers ended a command with HTTP 404](worker-in-the-list-of-servers-ended-a-command.md) |  | fixed |
+| PROMISE | [A write had no last line in the audit log if its gateway was killed just after it](write-had-no-last-line-after-a-kill.md) |  | fixed |
 
 ## Jobs and schedules
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [A stopped search committed a version with one copy, or threw its trials away](stopped-search-committed-one-copy.md) | X3, X10 | fixed |
+| WRONG | [While the largest node was down, a search failed its best trial and a schedule skipped its run](absent-node-made-a-model-too-large.md) | X1 | fixed |
 | WRONG | [A page of a mapped scratch file that came back damaged silently changed the weights](damaged-scratch-pages-changed-the-weights.md) | I1 | fixed |
 | WRONG | [What a query had spilled was read back unchecked, so a lost write could change an answer or a job's rows](damaged-spills-changed-answers.md) |  | fixed |
+| WRONG | [A search passed over a lost latest version, and a worse trial took the model](search-passed-over-a-lost-version.md) | X4 | fixed |
 | HANG | [Beside a dead member, a job whose source failed inside the engine tried again for ever](dead-member-kept-a-broken-source-retrying.md) |  | fixed |
 | HANG | [A view that was too deep to analyse ended all schedules, in silence](deep-view-ended-all-schedules.md) | C9 | fixed |
 | HANG | [A source that had outgrown the memory, or lost a file, was scanned again for ever](failing-source-was-scanned-for-ever.md) | C1 | fixed |
@@ -526,19 +627,24 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One schedule that counted its source held up all the others](one-schedule-held-up-all-others.md) | C3, G16 | fixed |
 | HANG | [A check of held-out rows that was always refused made the job train the same iterations for ever](refused-check-was-retrained-for-ever.md) | C13 | fixed |
 | HANG | [A schedule whose refusal came as an error of the cluster tried again for ever, and said nothing](schedule-retried-without-a-word.md) | C15 | fixed |
+| HANG | [A search outlasted its interval and its stop](search-kept-no-curfew.md) | X2, X6 | fixed |
 | HANG | [A worker of one core answered no call while it bound a job's program, so the sample was drawn on few nodes](small-nodes-went-deaf-while-binding.md) | H1 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job that was scanning for its held-out rows](stop-waited-for-a-scan-of-held-out-rows.md) | H5 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job with `commit_every` that waited for its next spool](stop-waited-for-the-next-scan.md) | C12 | fixed |
 | HANG | [A job whose scan was too large for a gateway's heap did not fail while its own `TRAIN` waited for it](waiting-train-kept-its-job-from-failing.md) |  | fixed |
 | PROMISE | [A gateway went on after it had run out of memory in the midst of a change to its catalog](catalog-went-on-after-running-out-of-memory.md) |  | fixed |
+| PROMISE | [`RESTORE VERSION` published a version whose copies were both corrupt](corrupt-version-was-published.md) | X7 | fixed |
 | PROMISE | [A flipped bit in a message's header delivered a sound block to the wrong operation](damaged-header-misdirected-a-block.md) |  | fixed |
 | PROMISE | [A node that keeps falling silent for a few seconds holds up every query that uses it](flapping-node-holds-up-reads.md) |  | fixed |
+| PROMISE | [One gateway's wrong clock cut timed jobs short, and held up schedules](followers-clock-times-jobs.md) |  | fixed |
 | PROMISE | [A gateway that could not run SQL yet kept the lead, though another could](gateway-without-sql-kept-the-lead.md) |  | fixed |
 | PROMISE | [A job failed when a node's heap was full of something that was no running query](heap-of-no-query-failed-a-job.md) |  | fixed |
 | PROMISE | [A job whose save hung went on computing, committed nothing, and gave no reason](hung-save-went-unnoticed-while-iterations-went-on.md) |  | fixed |
 | PROMISE | [A job or an attempt that ended during a slow sync kept its node from answering for any job](interrupted-sync-held-up-other-jobs.md) |  | fixed |
 | PROMISE | [A job stood still for a minute and a half when it could not call a worker, and blamed another](job-waited-for-a-node-that-it-could-not-call.md) | A7 | fixed |
+| PROMISE | [A job that ended while it computed a lost version did not name the loss](job-was-silent-about-an-unfinished-replay.md) | X8, X11 | fixed |
 | PROMISE | [A healthy first iteration was shown as a stall](long-first-iteration-was-a-stall.md) |  | fixed |
+| PROMISE | [A lost published version had every later night withheld](lost-published-version-withheld-every-night.md) | X9 | fixed |
 | PROMISE | [A job that starts, or starts again after a fault, takes in a node that is still starting, and waits for it](new-attempt-takes-in-a-starting-node.md) |  | fixed |
 | PROMISE | [A node went on after it had run out of memory in the midst of a change to its files, or of a job's event](node-went-on-with-a-half-done-change.md) |  | fixed |
 | PROMISE | [The death of one node cost a job two](one-death-cost-two-nodes.md) |  | fixed |
@@ -552,6 +658,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A node whose folder had a space in its path could not train](space-in-a-nodes-folder-stopped-training.md) |  | fixed |
 | PROMISE | [`STOP TRAINING` drops the iterations since the last commit if a scan for held-out rows outlasts it](stop-during-a-long-check-drops-iterations.md) |  | **open** |
 | PROMISE | [`STOP TRAINING` gave up a save that was getting on, and with it the unsaved iterations](stop-gave-up-a-slow-save.md) |  | fixed |
+| PROMISE | [After one long wait, a timed job ended long before its time](timed-job-ended-early-after-a-wait.md) | X5 | fixed |
+| PROMISE | [`TO VERSION`, sent again while it computed a lost version, was refused](to-version-was-refused-during-a-replay.md) | X12 | fixed |
 
 ## Limits
 
@@ -560,7 +668,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [The constants of a short statement filled the heap while it was planned](computed-constants-filled-the-heap.md) |  | fixed |
 | CRASH | [Copies of one large value filled the heap between two checkpoints](copies-of-one-large-value-ended-nodes.md) |  | fixed |
 | CRASH | [Each `CREATE OR REPLACE CATALOG` left a connector and its thread behind](each-new-key-leaked-a-connector.md) | E18 | fixed |
+| CRASH | [A few exports at once ended the gateway](exports-at-once-ended-the-gateway.md) |  | fixed |
 | CRASH | [One import with a header of millions of objects ended the gateway](header-of-an-import-ended-the-gateway.md) | G19 | fixed |
+| CRASH | [A histogram of millions of buckets ended the gateway](huge-histogram-ended-the-gateway.md) |  | fixed |
 | CRASH | [A hungry planning filled the heap in one step](hungry-planning-filled-the-heap-in-one-step.md) |  | fixed |
 | CRASH | [`feature_importance` on long bags or texts ran out of heap](importance-of-long-rows-filled-the-heap.md) | F11 | fixed |
 | CRASH | [Several jobs with embeddings took a node far beyond its `--memory`](jobs-together-exceeded-the-nodes-memory.md) | C7 | fixed |
@@ -571,6 +681,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [`CREATE MODEL` over hundreds of long vectors ended the gateway](many-long-vectors-ended-the-survey.md) |  | fixed |
 | CRASH | [One cast of a constant to wide rows could end the gateway](one-constant-cast-ended-the-gateway.md) | J3 | fixed |
 | CRASH | [Storing a row whose columns all repeated one large value ended the node](one-huge-row-ended-its-writer.md) |  | fixed |
+| CRASH | [Scoring one row with a long bag ended the gateway](one-long-bag-ended-the-gateway.md) | V11 | fixed |
 | CRASH | [Long patterns of dates stayed in a cache for good, until the node ended](patterns-of-dates-filled-the-heap-for-good.md) | G3 | fixed |
 | CRASH | [`predict` took any amount of memory outside the heap](predict-ignored-the-nodes-memory.md) | F10 | fixed |
 | CRASH | [Two requests with a thousand compressed prepared statements each ended a gateway](prepared-statements-ended-the-gateway.md) | G2 | fixed |
@@ -585,6 +696,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One `GROUP BY` left G1's heap without a free region, and the node neither answered nor ended](heap-without-free-regions-hung-the-node.md) |  | fixed |
 | HANG | [`SELECT beta_cdf(1e30, 1e30, 0.5)` froze a whole node for 19 s](one-function-froze-the-node.md) | G9 | fixed |
 | HANG | [One model whose source was endless for other users hung their `SHOW MODELS`](one-model-hung-everybodys-list.md) | G22 | fixed |
+| HANG | [Stemming a very long word could not be stopped](stemming-a-long-word-could-not-be-stopped.md) |  | fixed |
 | PROMISE | [Three kinds of job that `TRAIN` accepted then ran out of memory](accepted-jobs-ran-out-of-memory.md) | I4 | fixed |
 | PROMISE | [A job that shared a node could take memory that was booked for another](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | fixed |
 | PROMISE | [A client whose statements keep filling a node's heap takes more than the clients' share from a job](collections-that-clients-cause-slow-a-job.md) |  | **open** |
