@@ -174,7 +174,7 @@ final class FullHeapTest {
 
         assertThatThrownBy(() -> sql.execute("CREATE MODEL vast WITH (label = 'y') AS SELECT %s, y FROM (%s)"
                         .formatted(copiesOfA(100), vector)))
-                .hasMessageContaining("use fewer or shorter vectors");
+                .hasMessageContaining("shorten its arrays, maps or texts");
     }
 
     /** It would loop two billion times in a library, for each row. */

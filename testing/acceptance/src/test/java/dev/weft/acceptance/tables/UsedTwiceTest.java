@@ -150,11 +150,12 @@ final class UsedTwiceTest {
 
     @Test
     void aQueryWithinAStepReadsThatStepsRows() {
-        String walk = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT m FROM (%s) WHERE m < 5) TABLE walk";
         for (String step : List.of(
                 "WITH next AS (SELECT n + 1 AS m FROM walk LIMIT 1) TABLE next",
                 "SELECT (WITH next AS (SELECT max_by(m, m) AS m FROM (VALUES 2, 3, 4, 5) t(m) WHERE m = n + 1) SELECT m FROM next) AS m FROM walk")) {
-            assertThat(sql.column(walk.formatted(step))).as(step).containsExactlyInAnyOrder(1, 2, 3, 4);
+            String walk = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT m FROM (%s) WHERE m < 5) TABLE walk"
+                    .formatted(step);
+            assertThat(sql.column(walk)).as(step).containsExactlyInAnyOrder(1, 2, 3, 4);
         }
     }
 

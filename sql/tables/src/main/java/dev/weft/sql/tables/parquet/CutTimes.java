@@ -84,6 +84,7 @@ public record CutTimes(List<Integer> firstLengths) {
         return (firstLengths.isEmpty() ? lengthsIn(type) : firstLengths).getFirst();
     }
 
+    @SuppressWarnings("JdkObsolete") // Only hitEnd tells that a text could go on to match.
     private static boolean beginsATime(Slice text) {
         Matcher time = TIME.matcher(text.toStringUtf8());
         return time.matches() || time.hitEnd();

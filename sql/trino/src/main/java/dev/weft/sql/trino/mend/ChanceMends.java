@@ -42,7 +42,7 @@ public final class ChanceMends {
                     .get(visitor)
                     .accept(join.getFilter());
         }
-        return original.invoke(visitor, node, context);
+        return original.invoke(visitor, node, null);
     }
 
     @Fault(
@@ -53,7 +53,7 @@ public final class ChanceMends {
     @Mend("sql/planner/RelationPlanner.visitTableFunctionInvocation")
     public static Object showChanceOfArguments(
             MethodHandle original, Object planner, TableFunctionInvocation call, Void context) throws Throwable {
-        Object plan = original.invoke(planner, call, context);
+        Object plan = original.invoke(planner, call, null);
         showChance(
                 planner,
                 plan,

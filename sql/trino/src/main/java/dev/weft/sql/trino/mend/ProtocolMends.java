@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.mend;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.syntax.Tokens;
@@ -69,7 +70,7 @@ public final class ProtocolMends {
             cure = "One with parameters is kept as it was sent",
             test = "`ProtocolTest`")
     @Mend("execution/PrepareTask.execute")
-    public static Object prepare(
+    public static ListenableFuture<?> prepare(
             MethodHandle original,
             Object task,
             Prepare prepare,
@@ -78,7 +79,7 @@ public final class ProtocolMends {
             Object warnings)
             throws Throwable {
         if (ParameterExtractor.extractParameters(prepare.getStatement()).isEmpty()) {
-            return original.invoke(task, prepare, query, parameters, warnings);
+            return (ListenableFuture<?>) original.invoke(task, prepare, query, parameters, warnings);
         }
         query.addPreparedStatement(
                 prepare.getName().getValue(),

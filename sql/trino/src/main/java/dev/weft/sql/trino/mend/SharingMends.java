@@ -44,7 +44,7 @@ public final class SharingMends {
             throws Throwable {
         return SharedResultHandle.isUsedBy(node)
                 ? node.getSources().getFirst().accept((PlanVisitor<?, ?>) visitor, null)
-                : original.invoke(visitor, node, context);
+                : original.invoke(visitor, node, null);
     }
 
     /** Trino computes with an outer column above an aggregate or a row of values, but does not see those beneath a shared result. */
