@@ -7,7 +7,7 @@
 - **Reproduction:** none
 - **Test:** `UnusualStatementsTest.noneGetsAnInternalError`
 
-**How it showed.** These do: a subquery in `VALUES`, `mod(x, 0)`, an HMAC with an empty key, `j.key` on a lambda's argument, `SET x = 1, X = 2`, and a cast of a map whose keys are maps.
+**How it showed.** These do: a subquery in `VALUES`, `mod(x, 0)`, an HMAC with an empty key, `j.key` on a lambda's argument, `j.key.bigint()` with `GROUP BY AUTO`, `SET x = 1, X = 2`, and a cast of a map whose keys are maps.
 
 **Cause.** Each is a fault of Trino's own.
 

@@ -18,3 +18,18 @@ INSERT INTO u SELECT count(*) FROM t GROUP BY id % 7 UNION ALL SELECT * FROM TAB
 > changed: 9007
 CREATE MODEL united WITH (label = 'y') AS SELECT id / 1e5 AS x, id % 4 AS y FROM t UNION ALL SELECT n / 9e3, n % 4 FROM TABLE(sequence(1, 9000)) s(n);
 DROP MODEL united;
+
+-- So may a shared result, which comes from one node.
+INSERT INTO u WITH s AS (SELECT id FROM t LIMIT 3) TABLE small UNION ALL TABLE s UNION ALL TABLE s;
+> changed: 1006
+INSERT INTO u WITH s AS (SELECT id FROM t LIMIT 3) TABLE s UNION ALL TABLE s UNION ALL TABLE small;
+> changed: 1006
+INSERT INTO u WITH s AS (SELECT id FROM t LIMIT 3) TABLE s UNION ALL TABLE s UNION ALL SELECT * FROM TABLE(sequence(1, 9000));
+> changed: 9006
+INSERT INTO u WITH s AS (SELECT id FROM t LIMIT 3) SELECT count(*) FROM t GROUP BY id % 7 UNION ALL TABLE s UNION ALL TABLE s;
+> changed: 13
+INSERT INTO u WITH s AS (SELECT id FROM t LIMIT 3) TABLE s UNION ALL SELECT count(*) FROM t GROUP BY id % 7 UNION ALL TABLE s;
+> changed: 13
+WITH s AS (SELECT id FROM small LIMIT 3) SELECT count(*) AS n FROM (TABLE t UNION ALL TABLE s) JOIN s USING (id);
+> n
+> 6

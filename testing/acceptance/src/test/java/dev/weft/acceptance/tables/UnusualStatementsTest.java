@@ -33,6 +33,7 @@ final class UnusualStatementsTest {
                 "SELECT try(mod(x, 0)) FROM (VALUES 1) t(x)",
                 "SELECT hmac_sha1(X'01', X'')",
                 "SELECT transform(ARRAY[JSON '{}'], j -> j.p)",
+                "SELECT j.a.bigint(), count(*) FROM (VALUES JSON '{}') t(j) GROUP BY AUTO",
                 "UPDATE huge SET x = 1, X = 2",
                 "SELECT CAST(MAP(ARRAY[MAP(ARRAY[1], ARRAY[2])], ARRAY[3]) AS map(map(bigint, bigint), bigint))"
             })

@@ -29,20 +29,44 @@ public final class StageMends {
     @Fault.SameAs("StageMends.catalogsOfSources")
     @Mend("sql/planner/optimizations/AddExchanges.countSources")
     public static int countSources(MethodHandle original, List<PlanNode> branches) throws Throwable {
+        // Without a source, the branches stay in one stage. Only the first can then put that stage on one node.
+        boolean gathersTooLate = branches.stream().anyMatch(StageMends::gathers) && !gathers(branches.getFirst());
         return (int) original.invoke(branches)
+                + (gathersTooLate ? 1 : 0)
                 + (int) branches.stream()
                         .flatMap(StageMends::functionsWithSplits)
                         .count();
     }
 
+    @Fault(
+            is = "A `UNION ALL` of a table and a table function over one set, such as a shared result, fails",
+            cure = "The branch that needs one node gets a stage of its own",
+            test = "unions")
+    @Mend("sql/planner/optimizations/AddExchanges.countPartitionedConnectorSource")
+    public static int countSourcesBoundToNodes(MethodHandle original, PlanNode branch) throws Throwable {
+        return (int) original.invoke(branch) + (gathers(branch) ? 1 : 0);
+    }
+
+    private static boolean gathers(PlanNode stage) {
+        return within(stage)
+                .where(node -> isRemoteExchange(node) && ((ExchangeNode) node).getType() == ExchangeNode.Type.GATHER)
+                .matches();
+    }
+
     private static Stream<TableFunctionProcessorNode> functionsWithSplits(PlanNode stage) {
-        return PlanNodeSearcher.searchFrom(stage)
+        return within(stage)
                 .where(node -> node instanceof TableFunctionProcessorNode
                         && node.getSources().isEmpty())
-                .recurseOnlyWhen(node ->
-                        !(node instanceof ExchangeNode exchange && exchange.getScope() == ExchangeNode.Scope.REMOTE))
                 .findAll()
                 .stream()
                 .map(TableFunctionProcessorNode.class::cast);
+    }
+
+    private static PlanNodeSearcher within(PlanNode stage) {
+        return PlanNodeSearcher.searchFrom(stage).recurseOnlyWhen(node -> !isRemoteExchange(node));
+    }
+
+    private static boolean isRemoteExchange(PlanNode node) {
+        return node instanceof ExchangeNode exchange && exchange.getScope() == ExchangeNode.Scope.REMOTE;
     }
 }
