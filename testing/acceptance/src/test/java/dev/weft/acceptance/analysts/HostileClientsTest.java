@@ -219,6 +219,16 @@ final class HostileClientsTest {
                 .contains("exceeds the memory limit");
     }
 
+    @Test
+    void aRowPatternThatOverflowsTheStackIsBlamed() {
+        assertThat(outcome(
+                                "matcher",
+                                "SELECT * FROM numbers MATCH_RECOGNIZE (PARTITION BY n MEASURES count(*) AS c PATTERN (A{0,200000}) DEFINE A AS n < 0)")
+                        .join())
+                .contains("a row pattern that is too long")
+                .doesNotContain("retried");
+    }
+
     /** A model's source is run by the system, as a query that is outside the clients' quota. */
     @Test
     void anEndlessSourceHoldsUpNobodyAndCanBeStopped() {

@@ -18,6 +18,8 @@ import io.trino.operator.index.IndexJoinLookupStats;
 import io.trino.operator.index.IndexManager;
 import io.trino.server.protocol.spooling.QueryDataEncoders;
 import io.trino.spi.NodeVersion;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.spool.SpoolingManager;
 import io.trino.spi.type.TypeOperators;
 import io.trino.spiller.PartitioningSpillerFactory;
@@ -117,9 +119,16 @@ public final class StreamingPlanner extends LocalExecutionPlanner {
             List<Symbol> outputLayout,
             List<PlanNodeId> sourceOrder,
             OutputFactory output) {
-        LocalExecutionPlan plan = super.plan(task, root, outputLayout, sourceOrder, output);
-        return new LocalExecutionPlan(
-                plan.getDriverFactories().stream().map(this::streaming).toList(), plan.getPartitionedSourceOrder());
+        try {
+            LocalExecutionPlan plan = super.plan(task, root, outputLayout, sourceOrder, output);
+            return new LocalExecutionPlan(
+                    plan.getDriverFactories().stream().map(this::streaming).toList(), plan.getPartitionedSourceOrder());
+        } catch (StackOverflowError _) {
+            // Planning changes nothing, so only its query need fail.
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "The query is nested too deeply, or has a row pattern that is too long");
+        }
     }
 
     private DriverFactory streaming(DriverFactory pipeline) {
