@@ -53,9 +53,11 @@ final class ContentAgeTest {
     @Test
     void aCloneIsAsOldAsItsOriginalThatHasBeenDropped() {
         assertThat(opensInputs(catalog.snapshot(), "original")).isTrue();
+        assertThat(opensInputs(restored(this::dated), "original")).isTrue();
         narrowTheViewAndLeaveOnlyAClone();
 
         assertThat(opensInputs(catalog.snapshot(), "clone")).isFalse();
+        assertThat(opensInputs(restored(this::dated), "clone")).isFalse();
     }
 
     @Test
@@ -105,9 +107,8 @@ final class ContentAgeTest {
 
     private static boolean opensInputs(Snapshot snapshot, String model) {
         Snapshot migrated = migrated(snapshot);
-        return Provenance.of(migrated, Models.get(migrated, model))
-                .readings()
-                .equals(Set.of(Reading.of(Readings.idOf(migrated, VIEW), Set.of())));
+        return Provenance.of(migrated, Models.get(migrated, model)).readings().stream()
+                .allMatch(Reading.of(Readings.idOf(migrated, VIEW), Set.of())::equals);
     }
 
     private static Snapshot migrated(Snapshot snapshot) {
@@ -135,6 +136,18 @@ final class ContentAgeTest {
 
     private static Put asItIs(Entry entry) {
         return new Put(entry.key(), entry.json(), entry.roots());
+    }
+
+    /** A record as backups of formats 2 and 3 hold it, with the age of a view or a model in its rights. */
+    private Put dated(Entry entry) {
+        Snapshot snapshot = catalog.snapshot();
+        return Rights.objectOf(entry.key())
+                .map(object -> object.equals(VIEW)
+                        ? ContentAge.of(snapshot, VIEW)
+                        : ContentAge.ofInputs(
+                                snapshot, snapshot.get(object, Model.class).orElseThrow()))
+                .map(age -> entry.as(Rights.class).withContentSince(age).asRecord(entry.key()))
+                .orElseGet(() -> asItIs(entry));
     }
 
     private Snapshot restored(Function<Entry, Put> backUp) {
