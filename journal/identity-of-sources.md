@@ -22,7 +22,7 @@ A reader needs the very edition, directly or through the very views. The owner h
 A dropped source used to guard nothing. That let a reader who never had a right see everything between `DROP` and `UNDROP`, so it now closes the model to all but the owner.
 We considered keeping the grants of everything that was ever dropped, and gave that up: nobody could revoke them.
 
-A restored copy has its original's identity. If any object of a lineage would do, a grant on a copy with few rows would open the model; if all were needed, restoring a copy would shut everyone out. So the oldest decides.
+A restored copy has a lineage of its own, and stands in for its original only while that is gone. Of several copies the oldest does, or a grant on a new one with few rows would open the model. A copy first shared its original's identity, and [each then passed for the other](bugs/restored-copy-passed-for-its-original.md).
 
 Recording each night's edition would fill the record in a few years. Two editions of one reading therefore become an unknown one, which says as much.
 

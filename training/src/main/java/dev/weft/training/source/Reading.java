@@ -16,11 +16,18 @@ import java.util.Set;
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Reading(SourceId source, Optional<String> table, Set<View> through) {
-    /** @param lentAs a digest of the view's name, if it ran with the rights of another than the query's user */
+    /**
+     * @param lentAs a digest of the view's name, if it ran with its definer's rights
+     * @param definer a digest of that user's name, if it is known
+     */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    public record View(SourceId id, Optional<String> lentAs) {
+    public record View(SourceId id, Optional<String> lentAs, Optional<String> definer) {
         public View {
             Objects.requireNonNull(id);
+        }
+
+        public View withId(SourceId other) {
+            return new View(other, lentAs, definer);
         }
     }
 
@@ -45,7 +52,7 @@ public record Reading(SourceId source, Optional<String> table, Set<View> through
                 source.inUnknownEdition(),
                 table,
                 through.stream()
-                        .map(view -> new View(view.id.inUnknownEdition(), view.lentAs))
+                        .map(view -> view.withId(view.id.inUnknownEdition()))
                         .collect(toImmutableSet()));
     }
 }

@@ -56,6 +56,9 @@ final class ModelContentsTest {
             "generated rows", "generate_customers generate_examples generate_lanes generate_sensors generate_shipments",
             "nothing of models", "encode_rows read_parquet_upload read_text_upload run_command");
 
+    private static final String TO_COPY = "weft backup FOLDER; weft restore FOLDER --table #.t --as #.part;"
+            + " GRANT SELECT ON #.part TO ann, eve; ann: ALTER MODEL of_# REFIT AS SELECT * FROM #.part";
+
     @TempDir
     static Path folder;
 
@@ -102,6 +105,11 @@ final class ModelContentsTest {
             restored       | true  | true  | weft backup FOLDER; DROP TABLE #.t; weft restore FOLDER --table #.t
             past_restored  | false | false | REFIT; weft backup FOLDER; DROP VIEW #.v; DROP TABLE #.t; weft restore FOLDER --table #.t
             copy_granted   | false | false | REFIT; weft backup FOLDER; DROP VIEW #.v; weft restore FOLDER --table #.t --as #.part; GRANT SELECT ON #.part TO ann, eve
+            restored_twice | true  | true  | REFIT; weft backup FOLDER; DROP VIEW #.v; weft restore FOLDER --table #.v; weft backup FOLDER; DROP VIEW #.v; \
+                                             weft restore FOLDER --table #.v; GRANT SELECT ON #.v TO ann, eve
+            moved_to_copy  | false | false | GRANT SELECT ON #.t TO ann; ann: ALTER MODEL of_# REFIT AS SELECT * FROM #.t; TO_COPY; REVOKE SELECT ON #.t FROM ann
+            copy_revoked   | false | false | GRANT SELECT ON #.t TO ann, eve; TO_COPY; REFIT; REVOKE SELECT ON #.part FROM ann, eve
+            past_copy      | true  | true  | TO_COPY; REFIT
             read_twice     | false | false | GRANT SELECT ON #.t TO ann; ann: CREATE VIEW own.# AS TABLE #.t UNION ALL TABLE #.v; ann: ALTER MODEL of_# REFIT AS SELECT * FROM own.#; \
                                              REVOKE SELECT ON #.t FROM ann; ann: CREATE OR REPLACE VIEW own.# AS TABLE #.v; \
                                              ann: ALTER MODEL of_# SET (keep_versions = 1, keep_jobs = 1); ann: TRAIN MODEL of_# FOR 1 ITERATION
@@ -190,6 +198,17 @@ final class ModelContentsTest {
     }
 
     @Test
+    void aClonesOwnerReadsThroughAViewOfItsOriginalsOwner() {
+        run("lent", "CREATE TABLE #_rows AS TABLE samples; CREATE VIEW #_view AS TABLE #_rows; MODEL(#) #_view");
+        run("lent", "GRANT SELECT ON #_view TO eve; GRANT SELECT ON MODEL # TO eve; eve: CREATE MODEL of_# CLONE #");
+        run("lent", "CREATE OR REPLACE TABLE #_rows AS TABLE samples");
+        assertThat(shows("eve", "lent", "TABLE of_#.inputs")).isTrue();
+
+        run("lent", "REVOKE SELECT ON #_view FROM eve");
+        assertThat(shows("eve", "lent", "TABLE of_#.inputs")).isFalse();
+    }
+
+    @Test
     void theAuditLogNamesTheTablesThatAModelsStatementsRead() {
         run("logged", "CREATE TABLE #_rows AS TABLE samples; CREATE VIEW #_view AS TABLE #_rows; MODEL(of_#) #_view");
         run("logged", "TRAIN MODEL of_# FOR 1 ITERATION; " + BATCH + "; ALTER MODEL of_# REFIT");
@@ -251,7 +270,7 @@ final class ModelContentsTest {
     }
 
     private static void run(String name, String steps) {
-        for (String step : Splitter.on(';').trimResults().split(steps)) {
+        for (String step : Splitter.on(';').trimResults().split(steps.replace("TO_COPY", TO_COPY))) {
             String text = spelledOut(step).replace("FOLDER", folder + "/#").replace("#", name);
             List<String> words = Splitter.on(' ').splitToList(text);
             String first = words.getFirst();

@@ -36,7 +36,7 @@ record RestoredRights(Snapshot now, OptionalLong ownRevision) {
                     now.revision(),
                     Map.of(),
                     Optional.empty(),
-                    old.identity().map(identity -> Lineages.ofRestored(identity.id(), now))));
+                    old.identity().map(identity -> Lineages.ofRestored(identity, now))));
         }
         if (record.key().startsWith(Models.PREFIX)) {
             Model model = Json.read(record.json(), Model.class);

@@ -61,6 +61,6 @@ final class SourceFreezer {
                 now.toEpochMilli(),
                 DataFormat.CURRENT,
                 attached,
-                Readings.of(description, snapshot, query.user()));
+                Readings.of(description, snapshot));
     }
 }

@@ -134,12 +134,10 @@ final class EarlierSources {
         return keyOf(named.and(unchanged))
                 .or(() -> keyOf(unchanged))
                 .or(() -> keyOf(named))
-                .map(key -> Readings.through(
-                        idNow(key, unchanged.test(key)),
-                        key,
-                        (Relation.View) Objects.requireNonNull(relations.get(key)),
-                        model.definition().source().user()))
-                .orElse(new Reading.View(new SourceId(was.name, SourceRights.ANY_EDITION), Optional.of(was.name)));
+                .map(key -> Readings.through(idNow(key, unchanged.test(key)), key, (Relation.View)
+                        Objects.requireNonNull(relations.get(key))))
+                .orElse(new Reading.View(
+                        new SourceId(was.name, SourceRights.ANY_EDITION), Optional.of(was.name), Optional.empty()));
     }
 
     private SourceId idNow(String key, boolean unchanged) {
@@ -197,8 +195,7 @@ final class EarlierSources {
                             .id();
                     Set<Reading.View> inside = new LinkedHashSet<>(around);
                     note(id, around);
-                    if (inside.add(Readings.through(id, key, view, query.user()))
-                            && viewsOnPaths < VIEWS_ON_PATHS_MAX) {
+                    if (inside.add(Readings.through(id, key, view)) && viewsOnPaths < VIEWS_ON_PATHS_MAX) {
                         ConnectorViewDefinition text = view.decoded();
                         add(
                                 new SourceQuery(

@@ -77,7 +77,7 @@ public record ProvenanceMigration(Function<SourceQuery, QueryNames> parser) impl
             Rights rights = Rights.of(snapshot, entry.key());
             if (rights.identity().isEmpty() && bytes < BYTES_AT_ONCE) {
                 Rights identified = rights.withIdentity(
-                        new Rights.Identity(EarlierSources.idOf(entry.key(), entry.as(Relation.class)), 0));
+                        Rights.Identity.of(EarlierSources.idOf(entry.key(), entry.as(Relation.class))));
                 change.put(Rights.key(entry.key()), identified);
                 bytes += Json.toBytes(List.of(entry.key(), identified)).length;
             }

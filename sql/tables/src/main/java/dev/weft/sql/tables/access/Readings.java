@@ -27,11 +27,11 @@ public final class Readings {
 
     private Readings() {}
 
-    /** @param snapshot at which the query was analysed, with the rights of the user */
-    public static Set<Reading> of(Description query, Snapshot snapshot, String user) {
+    /** @param snapshot at which the query was analysed */
+    public static Set<Reading> of(Description query, Snapshot snapshot) {
         Set<Reading> readings = new LinkedHashSet<>();
         for (TableUse use : query.uses()) {
-            Set<Reading.View> through = viewsAround(use, snapshot, user);
+            Set<Reading.View> through = viewsAround(use, snapshot);
             SchemaTableName name = use.name().getSchemaTableName();
             if (isStored(use.name())) {
                 readings.add(Reading.of(idOf(snapshot, Tables.key(name)), through));
@@ -47,19 +47,20 @@ public final class Readings {
         return readings;
     }
 
-    private static Set<Reading.View> viewsAround(TableUse use, Snapshot snapshot, String user) {
+    private static Set<Reading.View> viewsAround(TableUse use, Snapshot snapshot) {
         Set<Reading.View> views = new LinkedHashSet<>();
         for (CatalogSchemaTableName name : use.views()) {
             String key = Tables.key(name.getSchemaTableName());
             Tables.view(snapshot, name.getSchemaTableName())
                     .filter(_ -> isStored(name))
-                    .ifPresent(view -> views.add(through(idOf(snapshot, key), key, view, user)));
+                    .ifPresent(view -> views.add(through(idOf(snapshot, key), key, view)));
         }
         return views;
     }
 
-    static Reading.View through(SourceId id, String key, Relation.View view, String user) {
-        return new Reading.View(id, Optional.of(digest(key)).filter(_ -> lendsRights(view, user)));
+    static Reading.View through(SourceId id, String key, Relation.View view) {
+        Optional<String> definer = view.decoded().getOwner().map(Accounts::userOf);
+        return new Reading.View(id, definer.map(_ -> digest(key)), definer.map(Readings::digest));
     }
 
     /** Whether a view runs with the rights of another than this user. */

@@ -58,12 +58,19 @@ final class SourceRights {
         SourceQuery query = model.definition().trainingSource();
         return readByRunning(query, owner)
                 .filter(open -> provenance.readings().stream()
-                        .allMatch(reading ->
-                                (isAmong(reading, open) && !reading.source().equals(SourceId.NOTHING))
-                                        || ((owner || reading.source().edition().equals(ANY_EDITION))
-                                                && mayReadWhatIsLeft(reading, query))
-                                        || mayReadTheSame(reading, query)))
+                        .allMatch(reading -> isOpen(reading, open)
+                                || mayRead(lineages.get().withCopies(reading), open, query, owner)))
                 .isPresent();
+    }
+
+    private static boolean isOpen(Reading reading, Set<Reading> open) {
+        return isAmong(reading, open) && !reading.source().equals(SourceId.NOTHING);
+    }
+
+    private boolean mayRead(Reading reading, Set<Reading> open, SourceQuery query, boolean owner) {
+        return isOpen(reading, open)
+                || ((owner || reading.source().edition().equals(ANY_EDITION)) && mayReadWhatIsLeft(reading, query))
+                || mayReadTheSame(reading, query);
     }
 
     /**
@@ -115,6 +122,7 @@ final class SourceRights {
 
     private Stream<Heir> lendersAfter(Reading.View view) {
         return view.lentAs().stream()
+                .filter(_ -> !view.definer().equals(Optional.of(Readings.digest(user.user()))))
                 .flatMap(name ->
                         Stream.concat(lineages.get().heirsOf(view.id()).stream(), lineages.get().named(name).stream()))
                 .filter(heir -> heir.object() instanceof Securable.Table(var name)
@@ -160,6 +168,6 @@ final class SourceRights {
     }
 
     private Set<Reading> readingsOf(Description description) {
-        return Readings.of(description, snapshot, user.user());
+        return Readings.of(description, snapshot);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,10 +37,22 @@ public record Rights(
         Map<String, Set<Privilege>> grants,
         @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> contentSince,
         @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Identity> identity) {
-    /** @param copy is higher for what was restored than for all others that then had its lineage */
+    /**
+     * @param copy is higher for what was restored than for all that existed then
+     * @param originals the lineages from which it was restored, directly or not
+     */
     public record Identity(
             SourceId id,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int copy) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int copy,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> originals) {
+        public Identity {
+            originals = List.copyOf(Objects.requireNonNullElse(originals, List.of()));
+        }
+
+        public static Identity of(SourceId id) {
+            return new Identity(id, 0, List.of());
+        }
+    }
 
     /** Stands for the catalog {@code weft}, which has no record of its own. */
     public static final String CATALOG = "catalog/weft";
@@ -117,12 +130,12 @@ public record Rights(
     public static void claim(Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         if (change.snapshot().get(object).isEmpty()) {
-            change.put(key(object), fresh(maker, change.snapshot()).withIdentity(new Identity(SourceId.fresh(), 0)));
+            change.put(key(object), fresh(maker, change.snapshot()).withIdentity(Identity.of(SourceId.fresh())));
         } else {
             Rights old = of(change.snapshot(), object);
             Rights replaced = old.withIdentity(old.identity
-                    .map(was -> new Identity(was.id.replaced(), was.copy))
-                    .orElseGet(() -> new Identity(SourceId.fresh(), 0)));
+                    .map(was -> new Identity(was.id.replaced(), was.copy, was.originals))
+                    .orElseGet(() -> Identity.of(SourceId.fresh())));
             change.requireUnchanged(key(object)).put(key(object), replaced);
         }
     }
