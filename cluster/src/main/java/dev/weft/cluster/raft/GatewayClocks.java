@@ -31,6 +31,11 @@ final class GatewayClocks implements InstantSource {
             return new Reading(gateway, earliest.plusNanos(leastNanos), latest.plusNanos(mostNanos));
         }
 
+        /** Moves only as far as a newer reading demands, so a slow answer does not blur what quick ones have shown. */
+        private Reading within(Reading newer) {
+            return new Reading(gateway, newer.nearestTo(earliest), newer.nearestTo(latest));
+        }
+
         private Instant nearestTo(Instant time) {
             return Comparators.max(earliest, Comparators.min(time, latest));
         }
@@ -93,7 +98,7 @@ final class GatewayClocks implements InstantSource {
         }
         for (Reading reading : theirs.all) {
             if (reading.gateway.equals(gateway)) {
-                others.put(gateway, reading.later(-answered, -asked));
+                others.merge(gateway, reading.later(-answered, -asked), Reading::within);
             } else {
                 takeOnTrust(reading.later(-answered, -asked));
             }

@@ -54,6 +54,24 @@ final class GatewayClocksTest {
         assertAllAreRight();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-60, 60})
+    void slowAnswersDoNotMoveTheTimeOfAGatewayWhoseClockIsWrong(long seconds) {
+        errorSeconds[0] = seconds;
+        IntStream.range(0, 3).forEach(this::start);
+        GatewayClocks wrong = running.get(GATEWAYS.getFirst());
+        compare(wrong);
+
+        wrong.compareWith(GATEWAYS, (other, ours) -> {
+            clock.sleep(Duration.ofMillis(200));
+            GatewayClocks.Readings theirs = running.get(other).answer(ours);
+            clock.sleep(Duration.ofMillis(200));
+            return theirs;
+        });
+
+        assertThat(wrong.instant()).isEqualTo(now());
+    }
+
     @Test
     void clocksThatWereAllWrongAreFollowedOnceTheyAreSetRight() {
         Arrays.fill(errorSeconds, 200_000);
