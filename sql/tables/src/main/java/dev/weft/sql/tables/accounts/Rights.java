@@ -168,22 +168,22 @@ public record Rights(
     }
 
     public static void move(Transaction.Builder change, String from, String to) {
-        move(change, from, to, of(change.snapshot(), from).owner);
+        Rights old = of(change.snapshot(), from);
+        move(change, from, to, old.owner, old.identity);
     }
 
-    public static void move(Transaction.Builder change, String from, String to, Optional<String> owner) {
-        Rights old = of(change.snapshot(), from);
-        change.requireUnchanged(key(from))
-                .delete(key(from))
-                .put(
-                        key(to),
-                        new Rights(
-                                FORMAT,
-                                owner,
-                                change.snapshot().revision(),
-                                old.grants,
-                                Optional.empty(),
-                                old.identity));
+    /** Moves a dropped table's rights back. If a whole restore has taken them, the table gets a new identity. */
+    public static void bringBack(Transaction.Builder change, String from, String to, String owner) {
+        Identity identity = of(change.snapshot(), from).identity.orElseGet(() -> new Identity(SourceId.fresh(), 0));
+        move(change, from, to, Optional.of(owner), Optional.of(identity));
+    }
+
+    private static void move(
+            Transaction.Builder change, String from, String to, Optional<String> owner, Optional<Identity> identity) {
+        Snapshot snapshot = change.snapshot();
+        var moved =
+                new Rights(FORMAT, owner, snapshot.revision(), of(snapshot, from).grants, Optional.empty(), identity);
+        change.requireUnchanged(key(from)).delete(key(from)).put(key(to), moved);
     }
 
     /**

@@ -19,7 +19,6 @@ import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The changes that can be made to schemas, tables and views. Each is a pure function that adds its conditions and
@@ -178,11 +177,11 @@ public final class TableRules {
                 .delete(TableHistory.definitionKey(whole))
                 .requireAbsent(Tables.key(name))
                 .put(Tables.key(name), whole, entry.roots());
-        Rights.move(
+        Rights.bringBack(
                 change,
                 entry.key(),
                 Tables.key(name),
-                dropped.owner(change.snapshot()).or(() -> Optional.of(user)));
+                dropped.owner(change.snapshot()).orElse(user));
     }
 
     private static TableVersion dated(

@@ -206,6 +206,18 @@ final class HistoryKeeperTest {
     }
 
     @Test
+    void aTableWhoseRightsARestoreHasTakenComesBackWithAnIdentity() {
+        committer.apply(change -> TableRules.dropTable(change, NAME));
+        DroppedTable dropped = DroppedTable.allIn(node.catalog().snapshot()).getFirst();
+        committer.apply(change -> Rights.end(change, dropped.key()));
+
+        committer.apply(change -> TableRules.undrop(change, dropped, dropped.table(), NAME, "admin"));
+
+        assertThat(Rights.of(node.catalog().snapshot(), Tables.key(NAME)).identity())
+                .isPresent();
+    }
+
+    @Test
     void onlyTheUserWhoHasDroppedTooManyIsRefused() {
         Table table = history().table();
         var quota = new DroppedQuota(20 * DroppedTable.SMALL_BYTES);
