@@ -33,6 +33,7 @@ A commit is dated before it is visible. So a read by time asks the leader to wai
 
 When the median itself was wrong, dates are out of order, and they cannot say which was the wrong one: 0, 100, 10 comes from a clock that was ahead or from one that was behind.
 A version whose end is still in the future is known to be misdated. If that leaves no version for a moment, or several, the read is refused. "The newest wins" would have let one write under a slow clock stand for all earlier versions.
+A version that is dated before an earlier one may have been committed at any time since, so it counts only as far back as its age reaches.
 
 ## What is left
 

@@ -167,6 +167,14 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
                 .toList();
     }
 
+    /** Whether a kept version is dated between two times, and its successor before it. */
+    public boolean wasSetBackBetween(Instant from, Instant until) {
+        return Stream.concat(paged(HistoryPage::unordered), recorded().stream())
+                .filter(past -> past.replacedAt().isBefore(past.version().committedAt()) && horizon.keeps(past))
+                .map(past -> past.version().committedAt())
+                .anyMatch(date -> date.isAfter(from) && !date.isAfter(until));
+    }
+
     private Stream<PastVersion> paged(Predicate<HistoryPage> where) {
         return pages().stream().filter(where).flatMap(page -> page.read(store).stream());
     }

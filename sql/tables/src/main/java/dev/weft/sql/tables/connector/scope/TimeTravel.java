@@ -4,6 +4,7 @@ import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
+import dev.weft.cluster.catalog.Ages;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
 import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation.Table;
@@ -24,13 +25,18 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
     private static final Duration AHEAD_MAX = Duration.ofSeconds(1);
 
     TableVersion versionAt(Instant moment) {
-        List<PastVersion> around = listings.history(scope, table).around(moment);
+        TableHistory history = listings.history(scope, table);
+        List<PastVersion> around = history.around(moment);
         if (isFrozen(Tables.key(name))) {
             return asFrozen(around);
         }
         Duration snapshotAge = scope.snapshotAge();
         Instant now = scope.reachingCatalog(() -> listings.catalog().settleUpTo(moment));
         TableVersion found = onlyCredible(around, moment, now.plus(AHEAD_MAX));
+        if (history.wasSetBackBetween(found.committedAt().plus(AHEAD_MAX), moment)
+                && !hasExistedFor(history, found, Duration.between(moment.plus(AHEAD_MAX), now.minus(snapshotAge)))) {
+            throw inDoubt();
+        }
         return found.number() < table.current().number() || scope.isInternal()
                 ? found
                 : committedMeanwhile(Comparators.min(moment, now.minus(snapshotAge)))
@@ -64,12 +70,17 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
                         || !past.replacedAt().isAfter(future))
                 .toList();
         if (credible.size() != 1) {
-            throw new TrinoException(
-                    INVALID_ARGUMENTS,
-                    "It is not known which version table '%s' had at that time, since the clock was set back; name one of \"%s$versions\" with FOR VERSION AS OF"
-                            .formatted(name, name.getTableName()));
+            throw inDoubt();
         }
         return credible.getFirst().version();
+    }
+
+    /** A version that a slow clock may have dated is known to be only as old as it has been seen to be. */
+    private boolean hasExistedFor(TableHistory history, TableVersion version, Duration age) {
+        long aged = Ages.in(scope.snapshot()).lastRevisionAged(Comparators.max(age, Duration.ZERO));
+        return history.numbered(version.number() - 1)
+                .filter(previous -> previous.replacedIn() <= aged)
+                .isPresent();
     }
 
     /** The last version that was dated by the moment, if its commit was still under way when the snapshot was taken. */
@@ -87,6 +98,13 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
             pin.close();
         }
         return found;
+    }
+
+    private TrinoException inDoubt() {
+        return new TrinoException(
+                INVALID_ARGUMENTS,
+                "It is not known which version table '%s' had at that time, since the clock was set back; name one of \"%s$versions\" with FOR VERSION AS OF"
+                        .formatted(name, name.getTableName()));
     }
 
     private TrinoException noVersion() {

@@ -71,6 +71,20 @@ final class TimeTravelTest {
     }
 
     @Test
+    void aDateFromThePastCountsOnlyFromWhenItsVersionIsKnownToHaveExisted() {
+        IntStream.of(-50, -40, -600, -590).forEach(this::commitAt);
+
+        assertThat(versionAt(begin(), 30)).isEqualTo(4);
+        assertThatThrownBy(() -> versionAt(begin(), -5)).hasMessageContaining("the clock was set back");
+
+        node.catalog().update(snapshot -> Ages.advance(snapshot, Duration.ZERO));
+        node.catalog().update(snapshot -> Ages.advance(snapshot, Duration.ofMinutes(20)));
+
+        assertThat(versionAt(begin(), -5)).isEqualTo(4);
+        assertThatThrownBy(() -> versionAt(begin(), -35)).hasMessageContaining("the clock was set back");
+    }
+
+    @Test
     void aCommitThatWasUnderWayAtTheSnapshotCountsFromItsDateButALaterOneDoesNot() {
         commitAt(-50);
         NameResolver statement = begin();
