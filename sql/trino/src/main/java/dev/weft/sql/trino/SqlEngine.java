@@ -37,6 +37,7 @@ import dev.weft.sql.trino.guard.SystemGuard;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.internal.CompiledExpressions;
 import dev.weft.sql.trino.internal.GatewayQueries;
+import dev.weft.sql.trino.mend.ClockMends;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.StuckThreads;
 import dev.weft.sql.trino.preempt.QueryInspector;
@@ -108,6 +109,7 @@ public final class SqlEngine implements AutoCloseable {
             ClusterNode node, Store store, Access access, EngineSettings settings, List<Extension> extensions) {
         Locale.setDefault(Locale.US);
         prepare(node, settings);
+        ClockMends.goBy(node.catalog()::now);
         var attachedCommits = new AttachedCommits(node.catalog(), node.self().id(), Clock.SYSTEM);
         OpenScopes scopes = new OpenScopes(store, new WriteOutcomes(node.catalog(), attachedCommits, System::nanoTime));
         var credentials = new Credentials(node.secret());

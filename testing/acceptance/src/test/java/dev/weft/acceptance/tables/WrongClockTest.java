@@ -2,6 +2,7 @@ package dev.weft.acceptance.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weft.harness.Await;
@@ -61,6 +62,10 @@ final class WrongClockTest {
                     .isEqualTo(5);
             assertThat(right.longValue(rating + "now() - INTERVAL '0.001' SECOND"))
                     .isZero();
+            assertThat(wrong.longValue(rating + "from_iso8601_timestamp('%s')".formatted(before)))
+                    .isEqualTo(5);
+            assertThatThrownBy(() -> wrong.longValue(rating + "now() + INTERVAL '49' HOUR"))
+                    .hasMessageContaining("is not in the past");
 
             right.execute("CREATE TABLE examples AS SELECT sin(n) x, sin(n) > 0 y FROM UNNEST(sequence(1, 300)) t(n)");
             right.execute("CREATE MODEL m WITH (label = 'y', hidden = ARRAY[8]) AS SELECT * FROM examples");

@@ -41,6 +41,7 @@ public final class MendingAgent implements ClassFileTransformer {
     private static final List<String> MENDING_CLASSES = List.of(
             "CalendarMends",
             "ChanceMends",
+            "ClockMends",
             "CodecMends",
             "CreationMends",
             "DecimalMends",
