@@ -22,7 +22,7 @@
 | Asserting every reference in every commit | An `INSERT` would be overtaken by any other branch, and `ADD COLUMN` by any write |
 
 A list of manifests has no recorded length. Its snapshot's counts could stand in, but writers keep those by adding and subtracting, and one slip would make a sound table unreadable for good.
-So they count only against a list that has no block, or whose last is full. Avro's position after its last block is no test by itself either, since it does not count a block without records.
+So they count only against a list that also lacks manifests. Where those were not counted, that is one that has no block, or whose last record has filled one. Avro's position after its last block is no test by itself either, since it does not count a block without records.
 
 ## Which folder a pointer means
 

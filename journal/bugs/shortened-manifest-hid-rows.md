@@ -13,4 +13,4 @@
 
 **Fix.** `WholeAvroReader` fails unless its last block ends at the file's recorded length. That covers data files too. A list has no recorded length, so one that ends between two blocks is held against its snapshot's counts of files.
 
-**Cost.** A manifest that is shorter than its list says is refused, even if a program has only recorded the length wrongly.
+**Cost.** Writers record some lengths and counts wrongly, so [further counts](sound-iceberg-tables-were-called-shortened.md) must clear a sound file.

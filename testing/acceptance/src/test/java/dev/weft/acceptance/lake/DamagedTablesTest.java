@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,8 +43,7 @@ final class DamagedTablesTest {
         lake.age(table);
         Path file = lake.file(lake.sql().value("SELECT %s FROM %s".formatted(choice, SharedLake.part(table, part))));
         String sound = Files.readString(file, ISO_8859_1);
-        String marker = sound.substring(sound.length() - 16);
-        int endOfHeader = sound.indexOf(marker) + marker.length();
+        int endOfHeader = endOfHeader(sound);
 
         for (int length : List.of(sound.length() - 20, endOfHeader + 1, endOfHeader)) {
             Files.writeString(file, sound.substring(0, length), ISO_8859_1);
@@ -59,6 +59,75 @@ final class DamagedTablesTest {
         }
         Files.writeString(file, sound, ISO_8859_1);
         assertThat(lake.ids(table)).containsExactly(1, 3);
+    }
+
+    /** Iceberg's {@code rewrite_table_path} leaves such manifests. This one loses some of its header, whose texts have their lengths before them. */
+    @Test
+    void aManifestWithAllItsEntriesIsWholeThoughShorterThanItsListSays() throws IOException {
+        String table = "iceberg.main.relocated";
+        lake.on(table, "CREATE TABLE # WITH (partitioning = ARRAY['id']) AS SELECT * FROM (VALUES 1, 2) t (id)");
+        Path manifest = lake.file(lake.sql().value("SELECT path FROM " + SharedLake.part(table, "manifests")));
+        replaceIn(manifest, "\34iceberg.schema", "\2x");
+
+        assertThat(lake.ids(table)).containsExactly(1, 2);
+        lake.on(table, "DELETE FROM # WHERE id = 1");
+        assertThat(lake.ids(table)).containsExactly(2);
+    }
+
+    @Test
+    void aListWithAllItsManifestsIsWholeThoughItsFilesAreMiscounted() throws IOException {
+        String table = emptyTableThatCountsAFile("miscounted");
+
+        assertThat(lake.ids(table)).isEmpty();
+        lake.on(table, "INSERT INTO # VALUES 7");
+        assertThat(lake.ids(table)).containsExactly(7);
+    }
+
+    @Test
+    @KnownBug(value = "miscounted-snapshot-can-pass-for-a-shortened-one", failsWith = "lacks its end")
+    void soIsOneWhoseWriterCountedNoManifests() throws IOException {
+        String table = emptyTableThatCountsAFile("uncounted");
+        forgetCountsOfManifests(table);
+
+        assertThat(lake.ids(table)).isEmpty();
+    }
+
+    @Test
+    void aShortenedListOfSuchAWriterIsRefused() throws IOException {
+        String table = "iceberg.main.short_uncounted";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        forgetCountsOfManifests(table);
+        Path list = lake.file(lake.sql().value("SELECT manifest_list FROM " + SharedLake.part(table, "snapshots")));
+        String sound = Files.readString(list, ISO_8859_1);
+        Files.writeString(list, sound.substring(0, endOfHeader(sound)), ISO_8859_1);
+
+        assertThatThrownBy(() -> lake.ids(table)).hasMessageContaining("lacks its end");
+    }
+
+    /** Iceberg counts a file that one manifest has twice as deleted once. */
+    private String emptyTableThatCountsAFile(String name) throws IOException {
+        String table = "served.main." + name;
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        lake.engine()
+                .tell("add-again %s %s".formatted(name, lake.snapshots(table).getFirst()));
+        lake.on(table, "ALTER TABLE # EXECUTE optimize_manifests", "DELETE FROM #", "DELETE FROM #");
+        return table;
+    }
+
+    private void forgetCountsOfManifests(String table) throws IOException {
+        replaceIn(lake.file(lake.latestVersion(table)), "\"manifests-", "\"other-");
+    }
+
+    private static void replaceIn(Path file, String text, String replacement) throws IOException {
+        String contents = Files.readString(file, ISO_8859_1);
+        assertThat(contents).contains(text);
+        Files.writeString(file, contents.replace(text, replacement), ISO_8859_1);
+    }
+
+    /** The header ends with the marker that ends each block. */
+    private static int endOfHeader(String avro) {
+        String marker = avro.substring(avro.length() - 16);
+        return avro.indexOf(marker) + marker.length();
     }
 
     /** A block of no records is a count of zero, the length and the bytes of nothing when it is deflated, and the marker. */

@@ -895,6 +895,11 @@ final class OtherPeoplesFilesTest {
 
             lake.execute("CREATE TABLE t AS SELECT 42 x");
             assertThat(lake.session().column("TABLE t")).containsExactly(42);
+            assertThat(left.keySet())
+                    .as("the dropped table's rows")
+                    .filteredOn(file -> file.endsWith(".parquet"))
+                    .isNotEmpty()
+                    .doesNotContainAnyElementsOf(lake.files().keySet());
             lake.execute("DROP TABLE t");
             assertThat(lake.folder().resolve("t")).doesNotExist();
         }

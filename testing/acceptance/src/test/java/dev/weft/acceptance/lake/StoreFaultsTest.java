@@ -215,7 +215,7 @@ final class StoreFaultsTest {
     @ParameterizedTest
     @CsvSource({
         "backup #, 3, 2, CUT_IN_HEADERS GET .*prefix=.*dates.*",
-        "backup # --keep=2, 2, 1, ''",
+        "backup # --keep=2, 2, 1, OUTAGE DELETE .*/dates/.*json.gz",
         "backups expire # --keep=1, 1, 1, ''",
         "backups list #, 2, 2, ''",
         "backups check #, 2, 2, ''",
@@ -230,7 +230,8 @@ final class StoreFaultsTest {
         }
         lake.on(name, "INSERT INTO # VALUES 3");
         Path saved = lake.save(folder);
-        List<String> kept = wholeBackupsIn(folder).subList(2 - keptOfTwo, 2);
+        List<String> earlier = wholeBackupsIn(folder);
+        List<String> kept = earlier.subList(2 - keptOfTwo, 2);
 
         tryFaults(ATTEMPTS_OF_BACKUPS, always, (fault, description) -> {
             Command command = under(
@@ -241,9 +242,14 @@ final class StoreFaultsTest {
             if (!description.startsWith("SHORTENED")) {
                 assertThat(command.err()).doesNotContain("damaged");
             }
-            boolean admitsFailure =
-                    command.exitCode() != 0 || command.toString().contains("could not be expired");
-            if (!admitsFailure || !description.matches("(OUTAGE|SHORTENED).*")) {
+            boolean mayFail = description.matches("(OUTAGE|SHORTENED).*");
+            if (mayFail && command.toString().contains("could not be expired")) {
+                assertThat(kept).as("the backups that were not to expire").isNotEqualTo(earlier);
+                assertThat(backups)
+                        .as("the new backup")
+                        .filteredOn(backup -> !earlier.contains(backup))
+                        .hasSize(1);
+            } else if (!mayFail || command.exitCode() == 0) {
                 command.orThrow();
                 assertThat(backups).hasSize(left).startsWith(kept.toArray(String[]::new));
                 if (pattern.startsWith("restore")) {

@@ -37,6 +37,9 @@ public final class OrcMends {
     /** Whether the readers are being made for a file of ORC's own library, which rounds up for no fraction below a millisecond. */
     private static final ScopedValue<Boolean> OF_THE_LIBRARY = ScopedValue.newInstance();
 
+    /** Whether the file that is being written is a table's. Any other is a sort's, for a table of any format, and only Trino reads it. */
+    private static final ScopedValue<Boolean> OF_A_TABLE = ScopedValue.newInstance();
+
     private OrcMends() {}
 
     @Fault(
@@ -131,7 +134,8 @@ public final class OrcMends {
     }
 
     private static boolean wouldMove(LongTimestamp time) {
-        return isInLastSecond(time.getEpochMicros(), MICROSECONDS_PER_SECOND) || isDisputed(time);
+        return isInLastSecond(time.getEpochMicros(), MICROSECONDS_PER_SECOND)
+                || (isDisputed(time) && OF_A_TABLE.orElse(false));
     }
 
     /** Iceberg's own reader moves the days of a file that names the Gregorian calendar to the Julian one, and leaves all others as they are. */
@@ -199,6 +203,12 @@ public final class OrcMends {
         original.invoke(writer, times);
     }
 
+    @Fault.SameAs("OrcMends.writeMicros")
+    @Mend("plugin/iceberg/IcebergOrcFileWriter.appendRows")
+    public static void writeRows(MethodHandle original, Object writer, Object rows) throws Throwable {
+        ScopedValue.where(OF_A_TABLE, true).call(() -> original.invoke(writer, rows));
+    }
+
     /** Such a time's seconds are rounded to zero, which has no sign. */
     private static boolean isInLastSecond(long units, long unitsPerSecond) {
         return -unitsPerSecond < units && units < 0;
@@ -209,7 +219,9 @@ public final class OrcMends {
             if (!times.isNull(position) && wouldMove.test(position)) {
                 throw new TrinoException(
                         StandardErrorCode.NOT_SUPPORTED,
-                        "ORC cannot hold a time within the last second of 1969, or an earlier one without a zone whose fraction is below a millisecond; use the format PARQUET");
+                        !OF_A_TABLE.orElse(false)
+                                ? "A large write cannot sort rows that have a time within the last second of 1969; write them without sorted_by"
+                                : "ORC cannot hold a time within the last second of 1969, or an earlier one without a zone whose fraction is below a millisecond; use the format PARQUET");
             }
         }
     }

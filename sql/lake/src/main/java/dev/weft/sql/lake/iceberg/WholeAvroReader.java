@@ -20,10 +20,11 @@ import org.apache.iceberg.io.SeekableInputStream;
 final class WholeAvroReader<D> extends DataFileReader<D> {
     private final Input input;
     private final long endOfHeader;
+    private long recordsRead;
     private boolean hasEnded;
 
     /** @param length as the table records it, and otherwise as the store gives it */
-    private record Input(String location, long length, SeekableInputStream bytes) implements SeekableInput {
+    private record Input(InputFile file, long length, SeekableInputStream bytes) implements SeekableInput {
         @Override
         public void seek(long position) throws IOException {
             bytes.seek(position);
@@ -59,7 +60,7 @@ final class WholeAvroReader<D> extends DataFileReader<D> {
     }
 
     static <D> WholeAvroReader<D> open(InputFile file, DatumReader<D> records) {
-        var input = new Input(file.location(), file.getLength(), file.newStream());
+        var input = new Input(file, file.getLength(), file.newStream());
         try {
             return new WholeAvroReader<>(input, records);
         } catch (IOException e) {
@@ -73,16 +74,27 @@ final class WholeAvroReader<D> extends DataFileReader<D> {
     @Override
     public boolean hasNext() {
         if (!hasEnded && !super.hasNext()) {
-            if (previousSync() < input.length() && !endsWithEmptyBlock()) {
-                throw shortened(input.location());
+            if (previousSync() < input.length() && !hasReadAllEntries() && !endsWithEmptyBlock()) {
+                throw shortened(input.file().location());
             }
             hasEnded = true;
         }
         if (!hasEnded && getBlockCount() == 0) {
             // The file ends between the first block's count and its length.
-            throw shortened(input.location());
+            throw shortened(input.file().location());
         }
         return !hasEnded;
+    }
+
+    @Override
+    public D next(D reuse) throws IOException {
+        D record = super.next(reuse);
+        recordsRead++;
+        return record;
+    }
+
+    private boolean hasReadAllEntries() {
+        return input.file() instanceof CountedManifest manifest && manifest.entries() == recordsRead;
     }
 
     /** The reader does not count a block without records as finished. Every block ends with the marker that ends the header. */
@@ -92,7 +104,7 @@ final class WholeAvroReader<D> extends DataFileReader<D> {
                     && input.tell() >= input.length()
                     && Arrays.equals(input.markerBefore(endOfHeader), input.markerBefore(input.length()));
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read " + input.location(), e);
+            throw new UncheckedIOException("Cannot read " + input.file().location(), e);
         }
     }
 
