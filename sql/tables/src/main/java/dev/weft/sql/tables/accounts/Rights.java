@@ -174,7 +174,7 @@ public record Rights(
 
     /** Moves a dropped table's rights back. If a whole restore has taken them, the table gets a new identity. */
     public static void bringBack(Transaction.Builder change, String from, String to, String owner) {
-        Identity identity = of(change.snapshot(), from).identity.orElseGet(() -> new Identity(SourceId.fresh(), 0));
+        Identity identity = of(change.snapshot(), from).identity.orElseGet(() -> Identity.of(SourceId.fresh()));
         move(change, from, to, Optional.of(owner), Optional.of(identity));
     }
 
