@@ -21,7 +21,8 @@ A record does not change once its job has ended, so the tags hold what is decide
 | The parent's rows, with one exception | Chosen |
 
 The exception holds only if the kept rows lack one of the result's features, or passed another `TRANSFORM`. Their objection is then dropped if the published version, which has learned nothing from tonight, beats a constant on
-tonight's rows, and has at most 1.15 times its earlier loss. That figure is an estimate of three standard errors between two samples of 4,096 rows, and was not measured.
+tonight's rows, and is within 15% of its earlier loss. That figure is an estimate of three standard errors between two samples of 4,096 rows, and was not measured.
+A bound on a rise alone [let wrong labels pass](bugs/a-new-column-excused-wrong-labels.md), so the labels must also be spread as before: the best constant for both samples may lose 0.5% on the earlier one.
 
 Nothing in the rows tells a new class from junk labels. Both are withheld if they are common enough to raise the loss on the earlier rows.
 

@@ -43,6 +43,9 @@ public interface Validator {
     /** The loss on drawn rows of the one prediction that suits them best. */
     float lossOfBestConstant(Model model, FileRef rows);
 
+    /** The loss on drawn rows of the one prediction that best suits them and the others together. */
+    float lossOfSharedConstant(Model model, FileRef rows, FileRef others);
+
     /** The loss of a version on all held-out rows, which takes a scan of the whole source. */
     float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version);
 }

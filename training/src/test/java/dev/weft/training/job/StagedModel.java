@@ -324,6 +324,11 @@ final class StagedModel implements Validator, AutoCloseable {
     }
 
     @Override
+    public float lossOfSharedConstant(Model scored, FileRef drawn, FileRef others) {
+        return lossOfBestConstant(scored, drawn);
+    }
+
+    @Override
     public float lossOfBestConstant(Model scored, FileRef drawn) {
         whileJudging.run();
         return 1;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -59,6 +60,16 @@ final class VerdictsTest {
         sql.execute("CREATE OR REPLACE TABLE nights AS SELECT id, x, z, y = %s AS y FROM clean".formatted(sound));
         assertPublished("ALTER MODEL judged REFIT", true);
         assertPublished("TRAIN MODEL judged FOR 300 ITERATIONS", sound);
+    }
+
+    /** The first leaves the published version's loss about as it was, and the second lowers it and keeps the classes' shares. */
+    @ParameterizedTest
+    @ValueSource(strings = {"y AND id % 4 > 0", "x > 0"})
+    void aNewColumnDoesNotExcuseWrongLabelsThatAreEasyToPredict(String damaged) {
+        train("holdout = 0.5", "id, x, 0.8 * x + z > 0 AS y");
+        sql.execute("UPDATE nights SET y = " + damaged);
+        assertPublished("ALTER MODEL judged REFIT AS SELECT *, cos(31e0 * id) AS noise FROM nights", true);
+        assertThat(nextObjection()).contains("kept with the published version");
     }
 
     @Test
@@ -208,6 +219,18 @@ final class VerdictsTest {
         assertThat(nextHeldOutLoss() - before).isBetween(-1e-6, 1e-6);
         sql.run("ALTER MODEL judged REFIT");
         assertThat(nextHeldOutLoss() - before).isBetween(-1e-6, 1e-6);
+    }
+
+    @Test
+    @KnownBug(value = "rows-change-sides-when-a-text-loses-its-spelling", failsWith = "the change of the held-out loss")
+    void rowsKeepTheirSidesWhenIdsWithLeadingZerosBecomeNumbers() {
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT format('%06d', id) AS id, x, y FROM clean");
+        sql.run(
+                "CREATE OR REPLACE MODEL judged WITH (label = 'y', id = 'id', holdout = 0.3, learning_rate = 1e-20) AS TABLE nights");
+        double before = nextHeldOutLoss();
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT CAST(id AS bigint) AS id, x, y FROM nights");
+        double change = nextHeldOutLoss() - before;
+        assertThat(change).as("the change of the held-out loss").isBetween(-1e-6, 1e-6);
     }
 
     @Test

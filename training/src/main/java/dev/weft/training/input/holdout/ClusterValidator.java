@@ -217,11 +217,25 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public float lossOfBestConstant(Model model, FileRef rows) {
-        Manifest manifest = store.readManifest(rows);
-        List<SourceColumn> columns = contentsOf(manifest).columns;
+        return (float) bestConstant(model, List.of(rows)).loss();
+    }
+
+    @Override
+    public float lossOfSharedConstant(Model model, FileRef rows, FileRef others) {
+        return (float) bestConstant(model, List.of(rows, others)).lossOn(bestConstant(model, List.of(rows)));
+    }
+
+    private BestConstant bestConstant(Model model, List<FileRef> samples) {
         Encoding encoding = model.encoding(store);
         var best = new BestConstant(
                 encoding.target().orElseThrow(), model.options().quantile());
+        samples.forEach(rows -> addLabels(encoding, rows, best));
+        return best;
+    }
+
+    private void addLabels(Encoding encoding, FileRef rows, BestConstant best) {
+        Manifest manifest = store.readManifest(rows);
+        List<SourceColumn> columns = contentsOf(manifest).columns;
         var labels = new WeightedLabels(encoding, columns);
         for (List<FileRef> files : Lists.partition(manifest.children(), FILES_READ_AT_ONCE)) {
             FanOut.run(files, file -> {
@@ -233,7 +247,6 @@ public final class ClusterValidator implements Validator {
                 }
             });
         }
-        return (float) best.loss();
     }
 
     private static Contents contentsOf(Manifest manifest) {

@@ -38,6 +38,9 @@ final class HoldoutReview {
     /** The losses of one version on two samples of like rows seldom differ by a larger share. */
     private static final double SAMPLES_DIFFER_BY = 0.15;
 
+    /** A constant that moves halfway to other labels loses a quarter of what the whole way costs, and this is a quarter of the default margin. */
+    private static final double LABELS_DIFFER_BY = 0.005;
+
     /** The losses of two versions on the same rows. */
     private record Losses(float ofResult, float ofRival) {}
 
@@ -254,7 +257,15 @@ final class HoldoutReview {
         float publishedThen = loss(published, kept.get());
         return compare(result, loss(result, kept.get()), published, publishedThen, which)
                 .filter(_ -> feedsResult(kept.get(), published)
-                        || !doesAsWellTonight(publishedThen, publishedTonight, result));
+                        || !doesAsWellTonight(publishedThen, publishedTonight, result)
+                        || labelsHaveShifted(kept.get(), result));
+    }
+
+    /** Wrong labels need not raise the published version's loss, if they lean to a class that it finds as likely. */
+    private boolean labelsHaveShifted(FileRef earlierRows, Version result) {
+        FileRef tonight = result.heldOut().orElseThrow().rows();
+        return validator.lossOfSharedConstant(model, earlierRows, tonight)
+                > validator.lossOfBestConstant(model, earlierRows) * (1 + LABELS_DIFFER_BY);
     }
 
     /** Rows from before a refit may lack what the result has learned to rely on, so that it does badly on them however good it is. */
@@ -264,7 +275,7 @@ final class HoldoutReview {
 
     /** Tonight's rows are sound if the published version, which has learned nothing from tonight, predicts them as it did its own. */
     private boolean doesAsWellTonight(float then, float tonight, Version result) {
-        return tonight <= then * (1 + SAMPLES_DIFFER_BY)
+        return Math.abs(tonight - then) <= then * SAMPLES_DIFFER_BY
                 && tonight
                         < validator.lossOfBestConstant(
                                 model, result.heldOut().orElseThrow().rows());

@@ -136,6 +136,11 @@ final class SharedInputs implements AutoCloseable {
         }
 
         @Override
+        public float lossOfSharedConstant(Model model, FileRef drawn, FileRef others) {
+            return validator.lossOfSharedConstant(model, drawn, others);
+        }
+
+        @Override
         public float lossOfBestConstant(Model model, FileRef drawn) {
             return validator.lossOfBestConstant(model, drawn);
         }

@@ -26,15 +26,24 @@ public final class BestConstant {
 
     /** The weighted mean of {@link Metrics#lossOf}, or NaN if the rows weigh nothing. */
     public double loss() {
-        SortedMap<Double, Double> shares = new TreeMap<>();
-        double all = total.value();
-        weightOfLabel.forEach((label, weight) -> shares.put(label, weight.value() / all));
-        double[] prediction = bestFor(shares);
-        double loss = all > 0 ? 0 : Double.NaN;
-        for (Map.Entry<Double, Double> share : shares.entrySet()) {
+        return lossOn(this);
+    }
+
+    /** The same for other rows, with the prediction that suits these best. */
+    public double lossOn(BestConstant other) {
+        double[] prediction = bestFor(shares());
+        double loss = other.total.value() > 0 ? 0 : Double.NaN;
+        for (Map.Entry<Double, Double> share : other.shares().entrySet()) {
             loss += share.getValue() * Metrics.lossOf(target, quantile, share.getKey(), prediction);
         }
         return loss;
+    }
+
+    private SortedMap<Double, Double> shares() {
+        SortedMap<Double, Double> shares = new TreeMap<>();
+        double all = total.value();
+        weightOfLabel.forEach((label, weight) -> shares.put(label, weight.value() / all));
+        return shares;
     }
 
     /** The classes' shares, or else the labels' quantile or mean. */

@@ -53,6 +53,11 @@ public record ToyValidator(Store store) implements Validator {
     public static final float LOSS_OF_A_CONSTANT = 1.09f;
 
     @Override
+    public float lossOfSharedConstant(Model model, FileRef drawn, FileRef others) {
+        return lossOfBestConstant(model, drawn);
+    }
+
+    @Override
     public float lossOfBestConstant(Model model, FileRef rows) {
         read(rows);
         return LOSS_OF_A_CONSTANT;
