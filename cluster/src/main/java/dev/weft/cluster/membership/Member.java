@@ -31,8 +31,10 @@ public record Member(
 
     public enum State {
         ACTIVE,
-        /** The member still serves what it holds, but takes no new files or work. */
-        DRAINING
+        /** The member still serves what it holds, but takes no new files or work. It stays while its leaving would cost a copy. */
+        DRAINING,
+        /** It is draining, and may leave once two other machines have its files. */
+        DRAINING_BY_FORCE
     }
 
     public static String key(String id) {
@@ -50,6 +52,10 @@ public record Member(
 
     public boolean takesWork() {
         return computes && state == State.ACTIVE;
+    }
+
+    public boolean drains() {
+        return state != State.ACTIVE;
     }
 
     public Member withState(State newState) {

@@ -1,5 +1,6 @@
 package dev.weft.server.node;
 
+import dev.weft.store.node.StartingRoom;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weft.cluster.NodeSettings;
@@ -118,6 +119,7 @@ public final class NodeCommand implements Callable<Integer> {
         Duration keptFor = Retention.of(retention);
         MountGuard.of(settings.directory()).check(settings.describeANewNode());
         PrivateFolder.claim(settings.directory());
+        StartingRoom.make(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
         FullHeapExit.endsTheProcess();
 

@@ -60,7 +60,7 @@ public record CopyGroup(int id, int copies, List<Holder> holders, boolean sealed
      */
     public static boolean hasDrained(Snapshot snapshot, String node) {
         return Member.in(snapshot, node)
-                        .filter(member -> member.state() == Member.State.DRAINING)
+                        .filter(Member::drains)
                         .isPresent()
                 && snapshot.scan(PREFIX, CopyGroup.class).stream()
                         .noneMatch(group -> group.nodes().contains(node));

@@ -120,7 +120,7 @@ public final class Regrouping {
                 : new Holder(holder.node(), member.machine(), holder.joining(), holder.leaving());
     }
 
-    /** Lets holders stay whose place nobody can take. One that is silent or failing may yet recover, and a drain must not leave one copy. */
+    /** Lets holders stay whose place nobody can take. One that is silent or failing may yet recover. A drain costs no copy, and a forced one leaves two. */
     private void keepUnreplaced(CopyGroup group, List<Holder> holders, List<Holder> staying) {
         int copiesMin = Math.min(2, group.copies());
         // A node that is to give up its copies would otherwise wait for some that such a holder cannot make.
@@ -128,6 +128,11 @@ public final class Regrouping {
                 && holders.stream()
                         .anyMatch(
                                 holder -> isDraining(holder) || (isSound(holder, group) && !staying.contains(holder)));
+        for (Holder holder : holders) {
+            if (drainsUnforced(holder) && staying.size() < group.copies() && fits(holder.machine(), staying)) {
+                staying.add(holder);
+            }
+        }
         for (Holder holder : holders) {
             int wanted = isDraining(holder) || (moveCanEnd && !isSound(holder, group)) ? copiesMin : group.copies();
             if (members.containsKey(holder.node()) && staying.size() < wanted && fits(holder.machine(), staying)) {
@@ -156,6 +161,11 @@ public final class Regrouping {
     private boolean isDraining(Holder holder) {
         Member member = members.get(holder.node());
         return member != null && !member.takesWork();
+    }
+
+    private boolean drainsUnforced(Holder holder) {
+        Member member = members.get(holder.node());
+        return member != null && member.state() == Member.State.DRAINING;
     }
 
     /** Whether the holder would take the last place of a group that is all in one rack, though a node elsewhere could have it. */

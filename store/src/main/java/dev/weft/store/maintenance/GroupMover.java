@@ -1,5 +1,6 @@
 package dev.weft.store.maintenance;
 
+import java.util.Optional;
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
@@ -87,6 +88,10 @@ final class GroupMover {
                 changed.add(next);
             }
         }
+        findings.forgottenGroups(snapshot).stream()
+                .map(group -> withFinders(group, findings))
+                .filter(group -> !group.holders().isEmpty())
+                .forEach(group -> changed.add(regrouping.plan(group)));
         change(snapshot, changed);
         change(snapshot, confirmed(settling, findings));
         change(snapshot, balancing.moves(snapshot, afterwards, findings));
@@ -193,9 +198,8 @@ final class GroupMover {
         }
         groups.stream()
                 .filter(next -> !CopyGroup.in(snapshot, next.id())
-                        .orElseThrow()
-                        .holders()
-                        .equals(next.holders()))
+                        .map(CopyGroup::holders)
+                        .equals(Optional.of(next.holders())))
                 .forEach(next -> log.info(
                         "Copy group %d %s %s",
                         next.id(),

@@ -1,5 +1,7 @@
 package dev.weft.store.maintenance;
 
+import dev.weft.store.CopyPlacement;
+import dev.weft.cluster.catalog.Snapshot;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.weft.cluster.membership.Member;
@@ -116,7 +118,7 @@ record MaintenanceFindings(
     List<Holder> awaitedReporters(CopyGroup group, CollectionHorizon horizon, long changedAt) {
         boolean retiring = group.staying().findAny().isEmpty() && isEmpty(group);
         if (horizon.coversAllUpTo(changedAt)
-                || (retiring && live.hasReadEverything() && horizon.coversAllButUnreadAndScratchUpTo(changedAt))) {
+                || (retiring && horizon.coversAllButUnreadAndScratchUpTo(changedAt))) {
             return List.of();
         }
         List<Holder> silent = group.holders().stream()
@@ -140,10 +142,24 @@ record MaintenanceFindings(
                 && report.of(group.id()).missing() > 0;
     }
 
+    /** Whether the group is known to have no files. A manifest that is unread may list some, on disks that are away. */
     boolean isEmpty(CopyGroup group) {
-        return live.files(group.id()).isEmpty()
+        return live.hasReadEverything() && live.files(group.id()).isEmpty()
                 && holdings(group).allMatch(holding -> holding.held() == 0)
                 && finders(group).isEmpty();
+    }
+
+    /** The groups that live files name, but that the catalog does not have. They are given without holders. */
+    List<CopyGroup> forgottenGroups(Snapshot snapshot) {
+        return live.groups().stream()
+                .filter(id -> CopyGroup.in(snapshot, id).isEmpty())
+                .map(id -> {
+                    boolean ofTables = live.files(id).stream().anyMatch(file -> file.id().isKept());
+                    int most = CopyPlacement.table().copies();
+                    int fewest = ofTables ? most : CopyPlacement.modelVersion().copies();
+                    return new CopyGroup(id, Math.clamp(reporters.get(id).size(), fewest, most), List.of());
+                })
+                .toList();
     }
 
     /** Whether the group is empty, and has a draining holder that nobody can replace, since all its holders are silent. */
@@ -152,7 +168,7 @@ record MaintenanceFindings(
                 && group.nodes().stream().noneMatch(reports::containsKey)
                 && group.nodes().stream()
                         .map(members::get)
-                        .anyMatch(member -> member != null && member.state() == Member.State.DRAINING);
+                        .anyMatch(member -> member != null && member.drains());
     }
 
     /** Whether all who stay in the group have shown that they have every file on our list. */

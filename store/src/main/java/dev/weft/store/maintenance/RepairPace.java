@@ -73,9 +73,9 @@ final class RepairPace {
         return new Share((long) (allowance(node) / overload), sourcesLeft);
     }
 
-    /** The gaps that the node fills now. The others wait for those. */
+    /** The gaps that the node fills now. The others wait for those, or for a source. */
     private List<Gap> mostUrgent(String fetcher) {
-        List<Gap> gaps = gapsByFetcher.get(fetcher);
+        List<Gap> gaps = gapsByFetcher.get(fetcher).stream().filter(gap -> !gap.sources().isEmpty()).toList();
         int fewest = gaps.stream().mapToInt(gap -> gap.sources().size()).min().orElse(0);
         return gaps.stream().filter(gap -> gap.sources().size() == fewest).toList();
     }

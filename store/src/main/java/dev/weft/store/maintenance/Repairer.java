@@ -56,6 +56,7 @@ public final class Repairer {
     /** The assigned files that were lost when they were last tried. */
     private final Set<FileRef> lost = ConcurrentHashMap.newKeySet();
 
+    private final RepairQueue queue = new RepairQueue();
     private volatile boolean diskRefuses;
     private boolean failing;
     private Set<FileRef> lookedFor = Set.of();
@@ -82,26 +83,25 @@ public final class Repairer {
 
         takeBackKept(assigned.files());
 
-        // The order is fresh each time, so that files which cannot be had do not starve the others.
         List<FileRef> files = new ArrayList<>(assigned.files());
+        // The order is fresh each time, so that files which cannot be had do not starve the others of their group.
         Collections.shuffle(files, random);
-        files.sort(Comparator.comparingInt(file -> assigned.share().sourcesOf(file.group())));
         if (!lost.isEmpty()) {
             lost.retainAll(new HashSet<>(files));
-            files.sort(Comparator.comparing(lost::contains));
         }
+        queue.refill(files, lost::contains, assigned.share());
         int lostMax = lost.size() + NEW_LOSSES_MAX;
         boolean refused = diskRefuses && !copies.canWrite();
         int restored = 0;
         int failures = 0;
-        for (FileRef file : files) {
-            if (failures == FAILURES_MAX || lost.size() == lostMax || assignment.get() != null) {
-                break;
-            }
+        while (!queue.isEmpty() && failures < FAILURES_MAX && lost.size() < lostMax && assignment.get() == null) {
+            FileRef file = queue.next();
             try {
                 restored += obtain(file, assigned.share()) ? 1 : 0;
                 lost.remove(file);
+                queue.advance(true);
             } catch (StoreException e) {
+                queue.advance(false);
                 refused |= e.reason() == Reason.DISK_FULL || e.reason() == Reason.DISK_FAILED;
                 if (!noteLoss(file, e) && failures++ == 0 && !failing) {
                     log.warn("Cannot restore a copy: %s", e.getMessage());

@@ -20,9 +20,6 @@ import java.util.stream.Stream;
 
 /** Turns one round's findings into what an operator is told: what is missing, what is lost, and what repair waits for. */
 final class Stocktaking {
-    /** What a group that the catalog no longer has is taken to have had. */
-    private static final int COPIES_OF_UNKNOWN_GROUP = 2;
-
     private final Snapshot snapshot;
     private final CollectionHorizon horizon;
     private final MaintenanceFindings findings;
@@ -38,11 +35,8 @@ final class Stocktaking {
     }
 
     StoreStatus status(List<CopyGroup> groups) {
-        Stream<CopyGroup> unknown = findings.live().groups().stream()
-                .filter(id -> CopyGroup.in(snapshot, id).isEmpty())
-                .map(id -> new CopyGroup(id, COPIES_OF_UNKNOWN_GROUP, List.of()));
         List<StoreStatus.Group> summaries =
-                Stream.concat(groups.stream(), unknown).map(this::summarize).toList();
+                Stream.concat(groups.stream(), findings.forgottenGroups(snapshot).stream()).map(this::summarize).toList();
         Set<Integer> onlyMoving = summaries.stream()
                 .filter(group -> group.missingCopies() == 0 && !group.joining().isEmpty())
                 .map(StoreStatus.Group::id)

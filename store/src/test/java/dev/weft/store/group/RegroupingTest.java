@@ -18,7 +18,7 @@ final class RegroupingTest {
     private static final List<Member> NODES = HomeGroupsTest.members(6, 5, 2);
 
     /**
-     * One letter for each node: up, silent, given up, draining, removed, without room, standing in, or with a disk that has failed (x). Even nodes are on one rack, and node 5 shares
+     * One letter for each node: up, silent, given up, draining, draining by force (f), removed, without room, standing in, or with a disk that has failed (x). Even nodes are on one rack, and node 5 shares
      * the machine of node 0. A holder with a plus is joining, and one with a minus is leaving.
      */
     @ParameterizedTest(name = "{0}")
@@ -31,14 +31,19 @@ final class RegroupingTest {
         "a member that returns takes its place,    uuuu,   2, 0 1- 3+, 0 1 3+-",
         "a replacement that fails is replaced,     ugug,   2, 0 1- 3+, 0 1- 3+- 2+",
         "a small group grows,                      uuu,    3, 0 1,     0 1 2+",
-        "a drain may go from three copies to two,  uud,    3, 0 1 2,   0 1 2-",
-        "a drain never leaves one copy,            ud,     2, 0 1,     0 1",
+        "force may go from three copies to two,    uuf,    3, 0 1 2,   0 1 2-",
+        "a drain waits for a spare with room,      uudw,   3, 0 1 2,   0 1 2",
+        "and for a spare that is silent,           uuds,   3, 0 1 2,   0 1 2",
+        "and turns back if the spare fills up,     uudx,   3, 0 1 2- 3+, 0 1 2 3+-",
+        "a forced drain goes before another,       ufd,    3, 0 1 2,   0 1- 2",
+        "a drain stands in for a failed disk,      uxdu,   3, 0 1 2,   0 1- 2 3+",
+        "force never leaves one copy,              uf,     2, 0 1,     0 1",
         "nobody joins with nobody to copy from,    gguu,   2, 0 1,     0 1",
         "a failed disk is replaced,                uxuu,   2, 0 1,     0 1- 3+",
         "a failed disk stays if there is no other, uux,    3, 0 1 2,   0 1 2",
         "a disk without room is passed over,       uguw,   2, 0 1,     0 1- 2+",
-        "a drain does not wait for a failed disk,  uxdu,   3, 0 1 2,   0 1- 2- 3+",
-        "nor for a third holder that is silent,    ugdu,   3, 0 1 2,   0 1- 2- 3+",
+        "force does not wait for a failed disk,    uxfu,   3, 0 1 2,   0 1- 2- 3+",
+        "nor for a third holder that is silent,    ugfu,   3, 0 1 2,   0 1- 2- 3+",
         "a group in one rack spreads out,          uuu,    2, 0 2,     0 2- 1+",
         "and keeps the one that does not stand in, iiu,    2, 0 2,     0- 2 1+",
         "a spare does not wait for a failed disk,  uuxrru, 3, 0 1 2 5+, 0 1 2- 5+-",
@@ -50,7 +55,11 @@ final class RegroupingTest {
         for (int index = 0; index < states.length(); index++) {
             if (states.charAt(index) != 'r') {
                 members.add(NODES.get(index)
-                        .withState(states.charAt(index) == 'd' ? Member.State.DRAINING : Member.State.ACTIVE));
+                        .withState(switch (states.charAt(index)) {
+ case 'd' -> Member.State.DRAINING;
+ case 'f' -> Member.State.DRAINING_BY_FORCE;
+ default -> Member.State.ACTIVE;
+ }));
             }
         }
         var group = new CopyGroup(
@@ -58,7 +67,7 @@ final class RegroupingTest {
                 copies,
                 Arrays.stream(before.split(" ")).map(RegroupingTest::parse).toList());
         var regrouping = new Regrouping(
-                members, nodesThatAre("udwxi", states), nodesThatAre("g", states), new DisksOf(states), List.of(group));
+                members, nodesThatAre("udfwxi", states), nodesThatAre("g", states), new DisksOf(states), List.of(group));
 
         CopyGroup planned = regrouping.plan(group);
         assertThat(planned.holders().stream().map(RegroupingTest::print).collect(joining(" ")))

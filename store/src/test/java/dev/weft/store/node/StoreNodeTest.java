@@ -479,7 +479,7 @@ final class StoreNodeTest {
     void aWriteHasTwoCopiesWhileADrainWaitsForAnotherMachine() throws IOException {
         start(3);
         commit("before", CopyPlacement.table());
-        setState(Member.State.DRAINING, id(1), id(2));
+        setState(Member.State.DRAINING_BY_FORCE, id(1), id(2));
         runMaintenance();
 
         FileRef file = commit("during", CopyPlacement.table());
@@ -857,6 +857,98 @@ final class StoreNodeTest {
     }
 
     @Test
+    void aDrainThatIsNotForcedWaitsUntilTheSpareMachineHasRoom() throws IOException {
+        start(3);
+        FileRef file = commit("t", CopyPlacement.table());
+        start(1);
+        nodes.get(3).disk().full = true;
+
+        setState(Member.State.DRAINING, id(2));
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isPresent();
+        assertThat(waits()).containsExactly("another machine that can take the copies of machine-2");
+
+        nodes.get(3).disk().full = false;
+        runMaintenance();
+        assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
+        assertThat(copiesOf(file)).contains(0, 1, 3);
+    }
+
+    @Test
+    void aGroupThatSeemsEmptyStaysWhileAManifestIsUnread() throws IOException {
+        start(2);
+        FileRef child;
+        FileRef root;
+        try (OpenLease open = store(0).openLease("test")) {
+            child = store(0).write(open.lease(), CopyPlacement.modelVersion(), ByteBuffer.allocate(1))
+                    .ref();
+            root = manifest(open.lease(), List.of(child));
+            publish(open.lease(), "t", root);
+        }
+        for (int node = 0; node < 2; node++) {
+            Files.delete(copy(node, child));
+            Files.delete(copy(node, root));
+            restart(node);
+        }
+        runMaintenance();
+        clock.sleep(Duration.ofHours(1));
+        runMaintenance();
+        assertThat(CopyGroup.in(cluster.catalog().snapshot(), child.group())).isPresent();
+
+        drop("t");
+        runMaintenance();
+        clock.sleep(Duration.ofHours(1));
+        runMaintenance();
+        assertThat(CopyGroup.in(cluster.catalog().snapshot(), child.group())).isEmpty();
+    }
+
+    @Test
+    void aForgottenGroupIsRecordedAgainWhenACopyOfALiveFileTurnsUp() throws IOException {
+        start(3);
+        FileRef file = commit("t", CopyPlacement.table());
+        drop(CopyGroup.key(file.group()));
+        for (int node = 0; node < 2; node++) {
+            Files.delete(copy(node, file));
+            restart(node);
+        }
+
+        runMaintenance();
+
+        assertThat(store(0).status().lostFiles()).isZero();
+        assertThat(store(0).locate(List.of(file)).get(file)).hasSize(3);
+        assertThat(groupOf(file).moving()).isFalse();
+    }
+
+    @Test
+    void filesThatCannotBeReachedDoNotHoldUpTheRepairOfOthers() throws IOException {
+        start(2);
+        Lease lease = store(0).openLease("test").lease();
+        List<FileRef> files = new ArrayList<>();
+        for (int count = 0; count < 40; count++) {
+            files.add(store(0).write(lease, CopyPlacement.modelVersion(), ByteBuffer.allocate(1))
+                    .ref());
+        }
+        start(1);
+        FileRef reachable = write(lease, 1);
+        files.add(reachable);
+        publish(lease, "t", manifest(lease, files));
+        nodes.get(1).cluster().close();
+        for (FileRef file : files) {
+            Files.delete(copy(0, file));
+        }
+        restart(0);
+        nodes.remove(1);
+        // The leader learns how rare each file is before any can be fetched.
+        nodes.getFirst().disk().full = true;
+        runMaintenance();
+        nodes.getFirst().disk().full = false;
+
+        runMaintenance();
+
+        assertThat(copiesOf(reachable)).containsExactly(0, 1);
+    }
+
+    @Test
     void aDrainEndsBesideADeadDiskOnceTwoOtherMachinesHaveItsFiles() throws IOException {
         start(3);
         FileRef file = commit("t", CopyPlacement.table());
@@ -864,7 +956,7 @@ final class StoreNodeTest {
         nodes.get(1).disk().failsWrites = true;
         Files.delete(copy(1, file));
 
-        setState(Member.State.DRAINING, id(2));
+        setState(Member.State.DRAINING_BY_FORCE, id(2));
         runMaintenanceBeyondTheGracePeriod();
 
         assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
@@ -1074,6 +1166,9 @@ final class StoreNodeTest {
         FileRef forgotten = commit("forgotten", CopyPlacement.modelVersion());
         replaceDisks(2, 3);
         drop(CopyGroup.key(forgotten.group()));
+        for (int holder : copiesOf(forgotten)) {
+            Files.delete(copy(holder, forgotten));
+        }
         runMaintenance();
 
         assertThat(store(0).status().files()).isEqualTo(2);

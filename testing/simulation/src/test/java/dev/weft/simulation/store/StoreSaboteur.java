@@ -211,7 +211,7 @@ final class StoreSaboteur {
         if (machinesLeft < 2) {
             return false;
         }
-        world.record(node.member.withState(Member.State.DRAINING));
+        world.record(node.member.withState(Member.State.DRAINING_BY_FORCE));
         return true;
     }
 
@@ -227,7 +227,7 @@ final class StoreSaboteur {
         }
         world.nodes.stream()
                 .filter(other -> other != node)
-                .forEach(other -> world.record(other.member.withState(Member.State.DRAINING)));
+                .forEach(other -> world.record(other.member.withState(Member.State.DRAINING_BY_FORCE)));
         after(secondsMax, () -> world.add(world.newName("m"), false, true));
         return true;
     }

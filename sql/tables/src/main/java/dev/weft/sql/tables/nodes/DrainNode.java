@@ -18,9 +18,8 @@ import java.util.List;
  * has a vote, so it goes only while it is down.
  *
  * @param node an id, an address, or the name of a machine that has one node
- * @param forced whether the drain may leave fewer machines than files have copies
  */
-record DrainNode(Membership membership, Access access, String node, Member.State state, boolean forced)
+record DrainNode(Membership membership, Access access, String node, Member.State state)
         implements Command {
     @Override
     public List<ColumnMetadata> columns() {
@@ -31,10 +30,10 @@ record DrainNode(Membership membership, Access access, String node, Member.State
     public List<List<Object>> run(Context context) {
         access.permissions(context.scope()).requireAdministrator("drain nodes");
         Member member = NodeNames.find(context.scope().snapshot(), node);
-        if (member.gateway() && membership.isAlive(member.id()) && state == Member.State.DRAINING) {
+        if (member.gateway() && membership.isAlive(member.id()) && state != Member.State.ACTIVE) {
             throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }
-        if (state == Member.State.DRAINING && !forced) {
+        if (state == Member.State.DRAINING) {
             membership.setState(
                     member.id(),
                     state,

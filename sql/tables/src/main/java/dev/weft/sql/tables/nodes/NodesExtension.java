@@ -36,10 +36,12 @@ public record NodesExtension(
             return Optional.empty();
         }
         String node = node(tokens);
-        boolean forced = drain && tokens.accept("FORCE");
+        Member.State state = Member.State.ACTIVE;
+        if (drain) {
+            state = tokens.accept("FORCE") ? Member.State.DRAINING_BY_FORCE : Member.State.DRAINING;
+        }
         tokens.expectEnd();
-        return Optional.of(
-                new DrainNode(membership, access, node, drain ? Member.State.DRAINING : Member.State.ACTIVE, forced));
+        return Optional.of(new DrainNode(membership, access, node, state));
     }
 
     private Command announcement(Tokens tokens) {

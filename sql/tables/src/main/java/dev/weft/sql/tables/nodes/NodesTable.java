@@ -137,7 +137,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 member.computes(),
                 membership.isAlive(member.id()),
                 isServing.test(member.id()),
-                member.state().name().toLowerCase(Locale.ROOT),
+                member.drains() ? "draining" : "active",
                 (long) member.cores(),
                 member.memoryBytes(),
                 disk.map(StoreStatus.Node::files).orElse(null),
