@@ -14,3 +14,15 @@ SELECT place.lat FROM plain;
 > ERROR: Column 'place' of view 'plain' is row("lat" double, "lon" double), but its query now gives row("lon" double, "lat" double); replace the view
 SELECT places[1].lat FROM nested;
 > ERROR: Column 'places' of view 'nested' is array(row("lat" double, "lon" double)), but its query now gives array(row("lon" double, "lat" double)); replace the view
+
+-- A view of a star keeps its columns when its table gains one, unless that could change its rows.
+CREATE TABLE growing AS SELECT 1 AS a, 2 AS "b c";
+CREATE VIEW of_growing AS SELECT *, 3 AS last FROM growing;
+CREATE VIEW of_that AS SELECT * FROM of_growing;
+CREATE VIEW distinct_growing AS SELECT DISTINCT * FROM growing;
+ALTER TABLE growing ADD COLUMN d integer;
+SELECT * FROM of_growing UNION ALL SELECT * FROM of_that;
+SELECT * FROM distinct_growing;
+ALTER TABLE growing DROP COLUMN a;
+ALTER TABLE growing DROP COLUMN d;
+SELECT * FROM of_growing;

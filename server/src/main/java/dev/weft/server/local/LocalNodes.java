@@ -171,9 +171,20 @@ public final class LocalNodes {
     private boolean serves(int gateway, List<Integer> nodes) {
         String active = "SELECT url_extract_port(http_uri) FROM system.runtime.nodes WHERE state = 'active'";
         return nodesAt(gateway, active)
-                        .filter(found -> found.containsAll(nodes))
+                        .map(found ->
+                                nodes.stream().filter(not(found::contains)).toList())
+                        .filter(others -> others.isEmpty() || areAvoided(others, gateway))
                         .isPresent()
                 && ask(gateway, "SHOW SCHEMAS").isPresent();
+    }
+
+    /** Whether the nodes have started, and get no queries only because they are sick or draining. */
+    private boolean areAvoided(List<Integer> nodes, int gateway) {
+        String avoided =
+                "SELECT split_part(address, ':', 2) FROM weft.system.nodes WHERE serving AND (health = 'sick' OR state = 'draining')";
+        return nodesAt(gateway, avoided)
+                .filter(found -> found.containsAll(nodes))
+                .isPresent();
     }
 
     /** The nodes that have served but are no longer members. They go on running, but will never be given work. */

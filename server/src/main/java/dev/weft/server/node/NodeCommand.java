@@ -1,6 +1,5 @@
 package dev.weft.server.node;
 
-import dev.weft.store.node.StartingRoom;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weft.cluster.NodeSettings;
@@ -9,6 +8,7 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.Gateway;
+import dev.weft.store.node.StartingRoom;
 import io.airlift.log.Level;
 import io.airlift.log.Logger;
 import java.io.IOException;

@@ -20,11 +20,16 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -40,6 +45,8 @@ import java.util.zip.ZipException;
  */
 public record Archive(TargetAddress address, BackupTarget target) implements AutoCloseable {
     static final String FILES = "files";
+    static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX").withZone(ZoneOffset.UTC);
 
     private static final String MARK = "weft-backups";
     private static final String DATES = "dates";
@@ -48,10 +55,27 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     private static final String SINGLE_INDEX = "backup.json.gz";
     private static final String SINGLE_LOCK = "backup.lock";
     private static final Pattern DATE_NAME = Pattern.compile("(\\d{9}-[\\w-]+)(\\.json\\.gz|\\.files\\.gz)");
+    private static final Pattern TIME_IN_NAME = Pattern.compile("\\d{8}T\\d{6}Z");
+
+    /** A backup's index or list cannot be understood. That harms no other backup. */
+    public static final class Damaged extends ClusterException {
+        private Damaged(String message, Exception cause) {
+            super(message, cause);
+        }
+    }
 
     /** One backup. The names begin with a count, so their order rests on no clock. */
     public record Dated(String name) {
         private static final Dated SINGLE = new Dated("000000000");
+
+        /** When it was taken, to the second. The name of a backup of format 1 or 2 does not say. */
+        public Optional<Instant> takenAt() {
+            return TIME_IN_NAME
+                    .matcher(name)
+                    .results()
+                    .findFirst()
+                    .map(time -> TIME.parse(time.group(), Instant::from));
+        }
 
         private String item(String suffix) {
             return equals(SINGLE) ? SINGLE_INDEX : DATES + "/" + name + suffix;
@@ -87,21 +111,47 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
         }
     }
 
+    /** @throws Damaged if the backup's index is */
+    void checkIndex(Dated date) throws IOException {
+        index(date, Header.class);
+    }
+
     public FileSet filesOf(List<Dated> dates) throws IOException {
+        return filesOf(dates, damage -> {
+            throw damage;
+        });
+    }
+
+    /** The files of those of the backups whose lists are sound. */
+    public FileSet filesOf(List<Dated> dates, Consumer<Damaged> onDamage) throws IOException {
         var files = new FileSet();
         for (Dated date : dates) {
-            if (date.equals(Dated.SINGLE)) {
-                index(date, SingleIndex.class).checksums().keySet().forEach(name -> files.add(FileRef.parse(name)));
-                continue;
-            }
-            try (var lines = new BufferedReader(
-                    new InputStreamReader(new GZIPInputStream(target.open(date.item(LIST))), UTF_8))) {
-                for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                    files.add(FileRef.parse(line));
+            try {
+                FileSet listed = listOf(date);
+                if (dates.size() == 1) {
+                    return listed;
                 }
-            } catch (ZipException | EOFException | IllegalArgumentException e) {
-                throw damaged(date.item(LIST), e);
+                listed.stream().forEach(files::add);
+            } catch (Damaged e) {
+                onDamage.accept(e);
             }
+        }
+        return files;
+    }
+
+    private FileSet listOf(Dated date) throws IOException {
+        var files = new FileSet();
+        if (date.equals(Dated.SINGLE)) {
+            index(date, SingleIndex.class).checksums().keySet().forEach(name -> files.add(FileRef.parse(name)));
+            return files;
+        }
+        try (var lines =
+                new BufferedReader(new InputStreamReader(new GZIPInputStream(target.open(date.item(LIST))), UTF_8))) {
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                files.add(FileRef.parse(line));
+            }
+        } catch (ZipException | EOFException | IllegalArgumentException e) {
+            throw damaged(date.item(LIST), e);
         }
         return files;
     }
@@ -203,9 +253,8 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
         return names;
     }
 
-    private ClusterException damaged(String item, Exception cause) {
-        return new ClusterException(
-                "%s/%s is damaged; delete it to give up that backup".formatted(address, item), cause);
+    private Damaged damaged(String item, Exception cause) {
+        return new Damaged("%s/%s is damaged; delete it to give up that backup".formatted(address, item), cause);
     }
 
     @Override

@@ -6,8 +6,6 @@ import dev.weft.store.Manifest;
 import dev.weft.store.UnreadableFileException;
 import java.io.IOException;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,9 +17,6 @@ import java.util.Optional;
  * before the snapshot. So a later backup seldom needs it, and {@link ArchiveDeletions} guards one that does.
  */
 public final class ArchiveWriter implements AutoCloseable {
-    private static final DateTimeFormatter LABEL =
-            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX").withZone(ZoneOffset.UTC);
-
     private final Movers movers;
     private final Archive archive;
     private final Headway headway;
@@ -31,6 +26,9 @@ public final class ArchiveWriter implements AutoCloseable {
     private final FileSet ofDates;
     private final Inventory found;
 
+    /** While there are any, nobody knows which files are unneeded. */
+    private final List<Archive.Damaged> damagedLists = new ArrayList<>();
+
     private ArchiveWriter(Movers movers, Archive archive, Headway headway, TargetClaim claim) throws IOException {
         this.movers = movers;
         this.archive = archive;
@@ -39,7 +37,7 @@ public final class ArchiveWriter implements AutoCloseable {
         archive.dropUnfinished(claim);
         deletions = new ArchiveDeletions(archive, claim, movers.fan());
         dates = new ArrayList<>(archive.dates());
-        ofDates = archive.filesOf(dates);
+        ofDates = archive.filesOf(dates, damagedLists::add);
         found = Inventory.of(archive);
     }
 
@@ -89,7 +87,7 @@ public final class ArchiveWriter implements AutoCloseable {
      */
     public Archive.Dated add(FileSet files, Instant takenAt, Object index) throws IOException {
         deletions.requireSpared(files);
-        found.delete(file -> !files.contains(file) && !ofDates.contains(file), deletions);
+        found.delete(file -> damagedLists.isEmpty() && !files.contains(file) && !ofDates.contains(file), deletions);
         deletions.reserveRoom();
         try {
             if (!archive.address().isS3()) {
@@ -104,8 +102,8 @@ public final class ArchiveWriter implements AutoCloseable {
         }
         requireAll(files);
         headway.checkNotCancelled();
-        Archive.Dated date =
-                archive.announce(dates, "%s-%08x".formatted(LABEL.format(takenAt), movers.random.nextInt()), files);
+        Archive.Dated date = archive.announce(
+                dates, "%s-%08x".formatted(Archive.TIME.format(takenAt), movers.random.nextInt()), files);
         // Whoever takes over after this finds the list. It spares the files if the index is there too, and otherwise
         // deletes the list first.
         claim.check();
@@ -128,13 +126,17 @@ public final class ArchiveWriter implements AutoCloseable {
         }
     }
 
-    /** Deletes all backups but the latest few, with the files that only they need, and returns how many went. */
+    /** Deletes all backups but the latest few, with the files that only they need, and returns how many went. It deletes nothing if one of those few is damaged. */
     public int keepLatest(int count) throws IOException {
         List<Archive.Dated> expired = List.copyOf(dates.subList(0, Math.max(0, dates.size() - count)));
         if (!expired.isEmpty()) {
             dates.removeAll(expired);
             FileSet needed = archive.filesOf(dates);
-            FileSet released = archive.filesOf(expired);
+            for (Archive.Dated kept : dates) {
+                archive.checkIndex(kept);
+            }
+            // What only a damaged list named is left for the next backup to delete.
+            FileSet released = archive.filesOf(expired, _ -> {});
             for (Archive.Dated date : expired) {
                 claim.check();
                 archive.drop(date);

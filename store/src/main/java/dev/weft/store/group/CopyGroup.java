@@ -59,9 +59,7 @@ public record CopyGroup(int id, int copies, List<Holder> holders, boolean sealed
      * copies that its holders lack.
      */
     public static boolean hasDrained(Snapshot snapshot, String node) {
-        return Member.in(snapshot, node)
-                        .filter(Member::drains)
-                        .isPresent()
+        return Member.in(snapshot, node).filter(Member::drains).isPresent()
                 && snapshot.scan(PREFIX, CopyGroup.class).stream()
                         .noneMatch(group -> group.nodes().contains(node));
     }

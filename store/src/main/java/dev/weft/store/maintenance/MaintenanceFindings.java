@@ -1,10 +1,10 @@
 package dev.weft.store.maintenance;
 
-import dev.weft.store.CopyPlacement;
-import dev.weft.cluster.catalog.Snapshot;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
+import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.disk.FilesByGroup.Amount;
 import dev.weft.store.group.CopyGroup;
@@ -117,8 +117,7 @@ record MaintenanceFindings(
      */
     List<Holder> awaitedReporters(CopyGroup group, CollectionHorizon horizon, long changedAt) {
         boolean retiring = group.staying().findAny().isEmpty() && isEmpty(group);
-        if (horizon.coversAllUpTo(changedAt)
-                || (retiring && horizon.coversAllButUnreadAndScratchUpTo(changedAt))) {
+        if (horizon.coversAllUpTo(changedAt) || (retiring && horizon.coversAllButUnreadAndScratchUpTo(changedAt))) {
             return List.of();
         }
         List<Holder> silent = group.holders().stream()
@@ -144,7 +143,8 @@ record MaintenanceFindings(
 
     /** Whether the group is known to have no files. A manifest that is unread may list some, on disks that are away. */
     boolean isEmpty(CopyGroup group) {
-        return live.hasReadEverything() && live.files(group.id()).isEmpty()
+        return live.hasReadEverything()
+                && live.files(group.id()).isEmpty()
                 && holdings(group).allMatch(holding -> holding.held() == 0)
                 && finders(group).isEmpty();
     }
@@ -154,7 +154,8 @@ record MaintenanceFindings(
         return live.groups().stream()
                 .filter(id -> CopyGroup.in(snapshot, id).isEmpty())
                 .map(id -> {
-                    boolean ofTables = live.files(id).stream().anyMatch(file -> file.id().isKept());
+                    boolean ofTables =
+                            live.files(id).stream().anyMatch(file -> file.id().isKept());
                     int most = CopyPlacement.table().copies();
                     int fewest = ofTables ? most : CopyPlacement.modelVersion().copies();
                     return new CopyGroup(id, Math.clamp(reporters.get(id).size(), fewest, most), List.of());
@@ -166,9 +167,7 @@ record MaintenanceFindings(
     boolean onlyHoldsUpADrain(CopyGroup group) {
         return isEmpty(group)
                 && group.nodes().stream().noneMatch(reports::containsKey)
-                && group.nodes().stream()
-                        .map(members::get)
-                        .anyMatch(member -> member != null && member.drains());
+                && group.nodes().stream().map(members::get).anyMatch(member -> member != null && member.drains());
     }
 
     /** Whether all who stay in the group have shown that they have every file on our list. */

@@ -75,7 +75,9 @@ final class RepairPace {
 
     /** The gaps that the node fills now. The others wait for those, or for a source. */
     private List<Gap> mostUrgent(String fetcher) {
-        List<Gap> gaps = gapsByFetcher.get(fetcher).stream().filter(gap -> !gap.sources().isEmpty()).toList();
+        List<Gap> gaps = gapsByFetcher.get(fetcher).stream()
+                .filter(gap -> !gap.sources().isEmpty())
+                .toList();
         int fewest = gaps.stream().mapToInt(gap -> gap.sources().size()).min().orElse(0);
         return gaps.stream().filter(gap -> gap.sources().size() == fewest).toList();
     }

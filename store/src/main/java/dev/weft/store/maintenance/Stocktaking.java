@@ -35,8 +35,9 @@ final class Stocktaking {
     }
 
     StoreStatus status(List<CopyGroup> groups) {
-        List<StoreStatus.Group> summaries =
-                Stream.concat(groups.stream(), findings.forgottenGroups(snapshot).stream()).map(this::summarize).toList();
+        List<StoreStatus.Group> summaries = Stream.concat(groups.stream(), findings.forgottenGroups(snapshot).stream())
+                .map(this::summarize)
+                .toList();
         Set<Integer> onlyMoving = summaries.stream()
                 .filter(group -> group.missingCopies() == 0 && !group.joining().isEmpty())
                 .map(StoreStatus.Group::id)

@@ -55,11 +55,12 @@ final class RegroupingTest {
         for (int index = 0; index < states.length(); index++) {
             if (states.charAt(index) != 'r') {
                 members.add(NODES.get(index)
-                        .withState(switch (states.charAt(index)) {
- case 'd' -> Member.State.DRAINING;
- case 'f' -> Member.State.DRAINING_BY_FORCE;
- default -> Member.State.ACTIVE;
- }));
+                        .withState(
+                                switch (states.charAt(index)) {
+                                    case 'd' -> Member.State.DRAINING;
+                                    case 'f' -> Member.State.DRAINING_BY_FORCE;
+                                    default -> Member.State.ACTIVE;
+                                }));
             }
         }
         var group = new CopyGroup(
@@ -67,7 +68,11 @@ final class RegroupingTest {
                 copies,
                 Arrays.stream(before.split(" ")).map(RegroupingTest::parse).toList());
         var regrouping = new Regrouping(
-                members, nodesThatAre("udfwxi", states), nodesThatAre("g", states), new DisksOf(states), List.of(group));
+                members,
+                nodesThatAre("udfwxi", states),
+                nodesThatAre("g", states),
+                new DisksOf(states),
+                List.of(group));
 
         CopyGroup planned = regrouping.plan(group);
         assertThat(planned.holders().stream().map(RegroupingTest::print).collect(joining(" ")))

@@ -325,7 +325,7 @@ final class StoreNodeTest {
         flipBit(0, file, 3_000_000);
         flipBit(1, file, 3_000_000);
 
-        setState(Member.State.DRAINING, id(2));
+        setState(Member.State.DRAINING_BY_FORCE, id(2));
         runMaintenance();
 
         assertThat(Member.in(cluster.catalog().snapshot(), id(2))).isEmpty();
@@ -342,7 +342,7 @@ final class StoreNodeTest {
         runMaintenance();
         FileRef file = commit("t", CopyPlacement.table());
         byte[] sound = Files.readAllBytes(copy(0, file));
-        setState(Member.State.DRAINING, id(2));
+        setState(Member.State.DRAINING_BY_FORCE, id(2));
         runRounds(2);
         assertThat(CopyGroup.in(cluster.catalog().snapshot(), file.group())
                         .orElseThrow()
@@ -890,15 +890,11 @@ final class StoreNodeTest {
             Files.delete(copy(node, root));
             restart(node);
         }
-        runMaintenance();
-        clock.sleep(Duration.ofHours(1));
-        runMaintenance();
+        IntStream.range(0, 7).forEach(_ -> runMaintenanceBeyondTheGracePeriod());
         assertThat(CopyGroup.in(cluster.catalog().snapshot(), child.group())).isPresent();
 
         drop("t");
-        runMaintenance();
-        clock.sleep(Duration.ofHours(1));
-        runMaintenance();
+        IntStream.range(0, 7).forEach(_ -> runMaintenanceBeyondTheGracePeriod());
         assertThat(CopyGroup.in(cluster.catalog().snapshot(), child.group())).isEmpty();
     }
 

@@ -7,7 +7,11 @@ import java.util.Optional;
 /** What a model's owner says about it. It belongs to the name, so it stays when the definition is changed or replaced. */
 public record ModelComment(String text) {
     public static String key(Model model) {
-        return "comment/" + Models.key(model.name());
+        return key(model.name());
+    }
+
+    public static String key(String model) {
+        return "comment/" + Models.key(model);
     }
 
     public static Optional<String> of(Snapshot snapshot, Model model) {

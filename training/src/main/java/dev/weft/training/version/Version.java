@@ -161,7 +161,7 @@ public record Version(
     }
 
     /** The files that its record keeps alive. */
-    List<FileRef> roots() {
+    public List<FileRef> roots() {
         return Stream.concat(Stream.of(manifest), heldOut.map(HeldOut::rows).stream())
                 .toList();
     }

@@ -108,6 +108,13 @@ public final class VersionEdit {
         return this;
     }
 
+    /** Lets go of a version that has no tag and is not the latest, since its files are lost. */
+    public VersionEdit giveUp(long version) {
+        versions.remove(version);
+        transaction.delete(Versions.key(model, version));
+        return this;
+    }
+
     public VersionEdit tag(String tag, long version) {
         return put(unreserved(tag), version);
     }

@@ -13,8 +13,10 @@ import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,7 @@ final class BadDayTest {
                 .dedicatedGateways()
                 .threads(1)
                 .memory("1G")
+                .options("--retention", "1d")
                 .start();
     }
 
@@ -90,6 +93,8 @@ final class BadDayTest {
             disks.awaitCopies(files, Disks.COPIES);
 
             writesOffWhatNoBackupHas(sql, disks);
+            writesOffADroppedTablesFiles(sql, disks);
+            doesWithoutTheLostFilesOfOldVersions(sql);
 
             assertThat(cluster.nodes())
                     .allSatisfy(
@@ -104,14 +109,9 @@ final class BadDayTest {
         sql.execute("INSERT INTO fresh VALUES (7, 1)");
         sql.execute("CREATE MODEL m WITH (label = 'odd', hidden = ARRAY[8]) AS TABLE fresh");
         sql.execute("TRAIN MODEL m TO VERSION 1");
-        Await.until("no copy is left", () -> {
-            for (String file : lost) {
-                for (LocalNode node : cluster.nodes()) {
-                    Files.deleteIfExists(Disks.copy(node, file));
-                }
-            }
-            return sql.longValue("SELECT coalesce(sum(row_count), 0) FROM system.lost_files") == 100;
-        });
+        lose(lost, sql);
+        assertThat(sql.longValue("SELECT sum(row_count) FROM system.lost_files"))
+                .isEqualTo(100);
         assertThat(sql.column("SELECT DISTINCT needed_by || ' ' || name FROM system.lost_files"))
                 .containsExactlyInAnyOrder("table main.fresh", "table history main.fresh", "model source m");
 
@@ -120,6 +120,73 @@ final class BadDayTest {
         assertThat(sql.column("SELECT x FROM fresh")).containsExactly(7.0);
         assertThat(sql.rows("SELECT * FROM system.lost_files")).isEmpty();
         weft(S3Server.SECRET_KEY, "backup").orThrow();
+    }
+
+    private void writesOffADroppedTablesFiles(Sql sql, Disks disks) {
+        sql.execute("CREATE TABLE gone AS SELECT 1 n");
+        List<String> lost = disks.filesOf("gone");
+        sql.execute("INSERT INTO gone VALUES 2");
+        sql.execute("DROP TABLE gone");
+        lose(lost, sql);
+        assertThat(sql.column("SELECT DISTINCT needed_by || ' ' || name FROM system.lost_files"))
+                .containsExactly("dropped table main.gone");
+
+        assertThat(sql.rows("WRITE OFF LOST FILES")).containsExactly(List.of("main.gone (dropped)", 1L));
+        assertThat(sql.rows("SELECT * FROM system.lost_files")).isEmpty();
+        sql.execute("UNDROP TABLE gone");
+        sql.execute("INSERT INTO gone VALUES 3");
+        assertThat(sql.longValue("SELECT sum(n) FROM gone")).isEqualTo(5);
+    }
+
+    private void doesWithoutTheLostFilesOfOldVersions(Sql sql) throws IOException {
+        sql.execute("CREATE TABLE days AS SELECT n, n % 3 AS day FROM UNNEST(sequence(1, 500)) t(n)");
+        Set<String> before = storedFiles();
+        sql.execute("CREATE MODEL refitted WITH (label = 'day', hidden = ARRAY[8]) AS SELECT n, day FROM days");
+        List<String> encoding =
+                storedFiles().stream().filter(file -> !before.contains(file)).toList();
+        sql.execute("COMMENT ON MODEL refitted IS 'kept'");
+        sql.execute("TRAIN MODEL refitted TO VERSION 1");
+        sql.execute("ALTER MODEL refitted REFIT AS SELECT n, sqrt(n) root, day FROM days");
+        Await.until("the first encoding is lost", () -> {
+            deleteCopies(encoding);
+            return !sql.rows("SELECT * FROM system.lost_files").isEmpty();
+        });
+
+        assertThat(weft(S3Server.SECRET_KEY, "backup").orThrow().messages())
+                .contains("has lost every copy of its encoding");
+        weft(S3Server.SECRET_KEY, "restore --model=refitted --as=twin").orThrow();
+        assertThat(sql.column("SELECT comment FROM system.models WHERE model = 'twin'"))
+                .containsExactly("kept");
+
+        sql.execute("WRITE OFF LOST FILES");
+        assertThat(sql.rows("SELECT * FROM system.lost_files")).isEmpty();
+        assertThat(sql.column("SELECT version FROM refitted.versions")).containsExactly(2L);
+        assertThat(sql.column("SELECT version FROM twin.versions")).containsExactly(2L);
+    }
+
+    private void lose(List<String> files, Sql sql) {
+        Await.until("no copy is left", () -> {
+            deleteCopies(files);
+            return sql.column("SELECT file FROM system.lost_files").containsAll(files);
+        });
+    }
+
+    private void deleteCopies(List<String> files) throws IOException {
+        for (String file : files) {
+            for (LocalNode node : cluster.nodes()) {
+                Files.deleteIfExists(Disks.copy(node, file));
+            }
+        }
+    }
+
+    private Set<String> storedFiles() throws IOException {
+        Set<String> names = new HashSet<>();
+        for (LocalNode node : cluster.nodes()) {
+            try (var copies = Files.newDirectoryStream(Disks.copy(node, ""), "[fm]-*")) {
+                copies.forEach(copy -> names.add(copy.getFileName().toString()));
+            }
+        }
+        return names;
     }
 
     private Command weft(String secretKey, String words) {

@@ -4,7 +4,6 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.training.model.Model;
-import dev.weft.training.model.ModelComment;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.TrainingRecipe;
@@ -156,7 +155,7 @@ public final class ModelChanges {
 
     public static Transaction.Builder drop(Snapshot snapshot, Model model) {
         Transaction.Builder transaction = withoutVersions(snapshot, model);
-        TrainingSchedule.drop(transaction, model);
-        return transaction.delete(ModelComment.key(model)).delete(Models.key(model.name()));
+        NamedRecord.keysOf(model).forEach(transaction::delete);
+        return transaction.requireUnchanged(Models.key(model.name())).delete(Models.key(model.name()));
     }
 }

@@ -7,7 +7,6 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.model.Model;
-import dev.weft.training.model.ModelComment;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Versions;
 import java.util.List;
@@ -34,8 +33,7 @@ public final class ModelFootprint {
     public static List<Entry> records(Snapshot snapshot, Model model) {
         return Stream.concat(
                         Versions.prefixes(model).stream().flatMap(prefix -> snapshot.scan(prefix).stream()),
-                        Stream.of(TrainingSchedule.key(model.name()), ModelComment.key(model))
-                                .flatMap(key -> snapshot.get(key).stream()))
+                        NamedRecord.keysOf(model).stream().flatMap(key -> snapshot.get(key).stream()))
                 .toList();
     }
 

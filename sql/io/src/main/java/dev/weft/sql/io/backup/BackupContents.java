@@ -1,24 +1,31 @@
 package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.base.DataFormat;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.io.lost.LostVersion;
 import dev.weft.sql.io.lost.NeededFiles;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.store.backup.ArchiveWriter;
 import dev.weft.store.backup.Fan;
 import dev.weft.store.backup.FileSet;
+import dev.weft.training.model.Model;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Versions;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Decides what a backup of a snapshot holds. That is everything, but for those lost parts of models that it can do without. */
 record BackupContents(Snapshot snapshot, Store store, ArchiveWriter archive, Fan fan, Consumer<String> warnings) {
     SavedBackup choose(BackupListing whole, Optional<BackupListing> earlier) {
         BackupListing listing = whole;
-        for (LostVersion lost : LostVersion.all(snapshot, store)) {
+        for (LostVersion lost : LostVersion.all(snapshot, store, fan)) {
             listing = withoutUnlessSaved(listing, lost, earlier);
         }
         Set<FileRef> leftOut = lossesToLeaveOut();
@@ -37,17 +44,40 @@ record BackupContents(Snapshot snapshot, Store store, ArchiveWriter archive, Fan
      * It may have the version in other files, from before its third copy.
      */
     private BackupListing withoutUnlessSaved(BackupListing listing, LostVersion lost, Optional<BackupListing> earlier) {
-        List<FileRef> roots =
-                listing.rootsOf(lost.key()).stream().map(FileRef::parse).toList();
-        if (earlier.filter(saved -> saved.roots().containsAll(roots)).isPresent()) {
+        Optional<BackupListing> usable = earlier.filter(saved -> saved.roots().contains(lost.encoding()));
+        if (usable.filter(saved -> saved.roots().containsAll(lost.version().roots()))
+                .isPresent()) {
             return listing;
         }
-        return earlier.flatMap(saved -> listing.withVersionOf(saved, lost.key()))
-                .orElseGet(() -> {
-                    warnings.accept("The backup leaves out an old version of model '%s'. %s."
-                            .formatted(lost.model(), lost.loss()));
-                    return listing.without(lost.key());
-                });
+        return usable.flatMap(saved -> listing.withVersionOf(saved, lost.key()))
+                .orElseGet(() -> without(listing, lost));
+    }
+
+    private BackupListing without(BackupListing listing, LostVersion lost) {
+        warnings.accept("The backup leaves out %san old version of model '%s'. %s."
+                .formatted(
+                        lost.remainder().isPresent() ? "part of " : "",
+                        lost.model().name(),
+                        lost.loss()));
+        return lost.remainder()
+                .map(rest -> listing.with(new Put(lost.key(), Json.write(rest), FileRef.names(rest.roots()))))
+                .orElseGet(() -> withoutIdleRecipes(listing.without(lost.key()), lost.model()));
+    }
+
+    /** A recipe goes with its last version. */
+    private BackupListing withoutIdleRecipes(BackupListing listing, Model model) {
+        Set<Long> used = Versions.all(snapshot, model).stream()
+                .filter(version ->
+                        listing.find(Versions.key(model, version.number())).isPresent())
+                .map(version -> Versions.recipeOf(snapshot, model, version).after())
+                .collect(Collectors.toSet());
+        BackupListing rest = listing;
+        for (Entry recipe : snapshot.scan(Versions.recipePrefix(model))) {
+            if (!used.contains(recipe.as(TrainingRecipe.class).after())) {
+                rest = rest.without(recipe.key());
+            }
+        }
+        return rest;
     }
 
     /** The lost files of models' histories, except those of which the archive has the last copy. */

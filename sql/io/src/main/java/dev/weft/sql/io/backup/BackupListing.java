@@ -69,13 +69,6 @@ public record BackupListing(
                 .toList();
     }
 
-    public List<String> rootsOf(String key) {
-        return records.stream()
-                .filter(record -> record.key().equals(key))
-                .flatMap(record -> record.roots().stream())
-                .toList();
-    }
-
     public BackupListing renamed(FileRefRewriter fileRefRewriter) {
         return new BackupListing(
                 cluster,
@@ -128,15 +121,17 @@ public record BackupListing(
     /** These records with an earlier backup's of one version, if it has that very version, in whichever files. */
     public Optional<BackupListing> withVersionOf(BackupListing earlier, String key) {
         Put own = find(key).orElseThrow();
-        return earlier.find(key)
-                .filter(saved -> isSameVersion(own, saved))
-                .map(saved -> records.stream()
-                        .map(record -> record == own ? saved : record)
-                        .toList())
-                .map(changed -> new BackupListing(cluster, revision, takenAt, changed, copies));
+        return earlier.find(key).filter(saved -> isSameVersion(own, saved)).map(this::with);
     }
 
-    private Optional<Put> find(String key) {
+    /** These records, with this one in place of the one that has its key. */
+    BackupListing with(Put other) {
+        return withRecords(records.stream()
+                .map(record -> record.key().equals(other.key()) ? other : record)
+                .toList());
+    }
+
+    Optional<Put> find(String key) {
         return records.stream().filter(record -> record.key().equals(key)).findFirst();
     }
 

@@ -28,9 +28,7 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
             if (order.clientSharesFolder()) {
                 job.awaitSighting(writer.mark());
             }
-            Optional<BackupListing> earlier = writer.dates().isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(SavedBackup.listingOf(archive, writer.dates().getLast()));
+            Optional<BackupListing> earlier = SavedBackup.latestListing(archive, writer.dates(), job::warn);
             // After a disaster, the nightly backup may meet the new, empty cluster before anyone has restored.
             if (earlier.isPresent() && !earlier.get().cluster().equals(cluster) && !order.replace()) {
                 throw new ClusterException(
@@ -53,9 +51,13 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
     String list() throws IOException {
         var lines = new StringJoiner("\n");
         for (Archive.Dated date : SavedBackup.datesIn(archive)) {
-            SavedBackup backup = SavedBackup.read(archive, date);
-            lines.add(backup.time() + "  " + backup.summary()
-                    + (backup.listing().cluster().equals(cluster) ? "" : "; of another cluster"));
+            try {
+                SavedBackup backup = SavedBackup.read(archive, date);
+                lines.add(backup.time() + "  " + backup.summary()
+                        + (backup.listing().cluster().equals(cluster) ? "" : "; of another cluster"));
+            } catch (Archive.Damaged e) {
+                lines.add(date.takenAt().map(time -> time + "  ").orElse("") + e.getMessage());
+            }
         }
         return lines.toString();
     }

@@ -23,7 +23,7 @@ record LostFilesRestore(Store store, Movers movers, Archive archive, BackupJob j
     private static final Duration ADOPTION_MAX = Duration.ofMinutes(3);
 
     String run() throws IOException {
-        FileSet ofDates = archive.filesOf(SavedBackup.datesIn(archive));
+        FileSet ofDates = archive.filesOf(SavedBackup.datesIn(archive), damage -> job.warn(damage.getMessage() + "."));
         Inventory saved = Inventory.of(archive);
         var tried = new FileSet();
         int restored = 0;

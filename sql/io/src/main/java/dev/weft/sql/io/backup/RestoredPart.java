@@ -7,12 +7,14 @@ import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.training.job.records.NamedRecord;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
 import io.trino.spi.connector.SchemaTableName;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -47,7 +49,12 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
         String id = isModel(key)
                 ? Json.read(own.json(), Model.class).id()
                 : Json.read(own.json(), Relation.class) instanceof Relation.Table table ? table.id() : newId;
-        Map<String, String> newKeys = Map.of(key, newKey, Rights.key(key), Rights.key(newKey));
+        Map<String, String> newKeys = new HashMap<>(Map.of(key, newKey, Rights.key(key), Rights.key(newKey)));
+        if (isModel(key)) {
+            Stream.of(NamedRecord.values())
+                    .filter(NamedRecord::isRestored)
+                    .forEach(kind -> newKeys.put(kind.key(nameOf(key)), kind.key(nameOf(newKey))));
+        }
         List<Put> picked = records.stream()
                 .filter(record -> newKeys.containsKey(record.key())
                         || (isOfAnId(record.key()) && record.key().contains("/" + id)))

@@ -5,8 +5,11 @@ import dev.weft.store.backup.Archive;
 import dev.weft.store.backup.FileSet;
 import io.airlift.units.DataSize;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One of an archive's backups. */
 record SavedBackup(int format, BackupListing listing, FileSet files) {
@@ -21,10 +24,23 @@ record SavedBackup(int format, BackupListing listing, FileSet files) {
         return archive.index(date, Index.class).listing();
     }
 
-    /** The latest whose time begins with this text. */
+    /** That of the latest of these backups whose index is sound. */
+    static Optional<BackupListing> latestListing(Archive archive, List<Archive.Dated> dates, Consumer<String> warnings)
+            throws IOException {
+        for (Archive.Dated date : dates.reversed()) {
+            try {
+                return Optional.of(listingOf(archive, date));
+            } catch (Archive.Damaged e) {
+                warnings.accept(e.getMessage() + ".");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The latest whose time begins with this text. If that one is damaged, no earlier one is taken in its place. */
     static SavedBackup find(Archive archive, String time) throws IOException {
         for (Archive.Dated date : datesIn(archive).reversed()) {
-            if (timeOf(listingOf(archive, date)).startsWith(time)) {
+            if (timeOf(archive, date).startsWith(time)) {
                 return read(archive, date);
             }
         }
@@ -52,6 +68,11 @@ record SavedBackup(int format, BackupListing listing, FileSet files) {
 
     static String readable(long bytes) {
         return DataSize.succinctBytes(bytes).toString();
+    }
+
+    private static String timeOf(Archive archive, Archive.Dated date) throws IOException {
+        Optional<Instant> named = date.takenAt();
+        return named.isPresent() ? named.get().toString() : timeOf(listingOf(archive, date));
     }
 
     private static String timeOf(BackupListing listing) {

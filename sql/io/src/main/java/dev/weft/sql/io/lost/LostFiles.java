@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The files that a snapshot needs and that cannot be read now. What a manifest among them lists is not known.
@@ -28,6 +29,16 @@ public record LostFiles(FileSet lost, long unreachable) {
     private static final int READ_BYTES = 1 << 20;
 
     public static LostFiles in(Snapshot snapshot, Store store, Fan fan) {
+        return among(NeededFiles.of(snapshot.scan(""), store, fan), store, fan);
+    }
+
+    /** Some lost file, among this one and those that it lists. */
+    public static Optional<FileRef> anyUnder(FileRef root, Store store, Fan fan) {
+        return among(NeededFiles.of(Stream.of(root.toString()), store, fan), store, fan).lost().stream()
+                .findFirst();
+    }
+
+    private static LostFiles among(FileSet needed, Store store, Fan fan) {
         var lost = new FileSet();
         var unreachable = new AtomicLong();
         // Each try at holders that are silent takes seconds.
@@ -46,8 +57,7 @@ public record LostFiles(FileSet lost, long unreachable) {
             unreachable.incrementAndGet();
             return Optional.empty();
         };
-        Iterators.partition(
-                        NeededFiles.of(snapshot.scan(""), store, fan).stream().iterator(), FILES_PER_QUESTION)
+        Iterators.partition(needed.stream().iterator(), FILES_PER_QUESTION)
                 .forEachRemaining(
                         some -> fan.map(unlocated(some, store), ifLost).forEach(file -> file.ifPresent(lost::add)));
         return new LostFiles(lost, unreachable.get());

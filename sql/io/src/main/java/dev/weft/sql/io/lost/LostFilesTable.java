@@ -3,9 +3,10 @@ package dev.weft.sql.io.lost;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
-import com.google.common.base.Splitter;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.catalog.Belongings;
+import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
@@ -24,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The rows of {@code system.lost_files}: each lost file, once for each thing that needs it. */
 record LostFilesTable(Snapshot snapshot, Store store, Fan fan) {
@@ -52,33 +52,28 @@ record LostFilesTable(Snapshot snapshot, Store store, Fan fan) {
         return rows;
     }
 
-    /** The further records of a table or a model have its id in their keys. */
     private Map<Needer, List<Entry>> recordsByNeeder() {
         Map<String, Needer> byKey = new HashMap<>();
-        Map<String, Needer> byId = new HashMap<>();
-        for (String schema : Tables.schemas(snapshot)) {
-            Tables.relations(snapshot, schema).forEach((name, relation) -> {
-                if (relation instanceof Relation.Table table) {
-                    byKey.put(Tables.key(name), new Needer("table", name.toString()));
-                    byId.put(table.id(), new Needer("table history", name.toString()));
-                }
-            });
+        Tables.all(snapshot).forEach((name, table) -> {
+            Belongings records = Belongings.of(snapshot, name, table);
+            byKey.put(records.own().key(), new Needer("table", name.toString()));
+            records.parts().forEach(part -> byKey.put(part.key(), new Needer("table history", name.toString())));
+        });
+        for (DroppedTable dropped : DroppedTable.tablesIn(snapshot)) {
+            var needer = new Needer("dropped table", dropped.name().toString());
+            Belongings.of(snapshot, dropped).all().forEach(record -> byKey.put(record.key(), needer));
         }
         for (Model model : Models.all(snapshot)) {
-            byKey.put(Models.key(model.name()), new Needer("model", model.name()));
-            byId.put(model.id(), new Needer("model", model.name()));
+            Belongings.of(snapshot, model)
+                    .all()
+                    .forEach(record -> byKey.put(record.key(), new Needer("model", model.name())));
             snapshot.scan(Versions.recipePrefix(model))
                     .forEach(recipe -> byKey.put(recipe.key(), new Needer("model source", model.name())));
         }
         return snapshot.scan("").stream()
                 .filter(record -> !record.roots().isEmpty())
-                .collect(Collectors.groupingBy(record -> Stream.concat(
-                                Stream.ofNullable(byKey.get(record.key())),
-                                Splitter.on('/')
-                                        .splitToStream(record.key())
-                                        .flatMap(part -> Stream.ofNullable(byId.get(part))))
-                        .findFirst()
-                        .orElseGet(() -> new Needer("other", record.key()))));
+                .collect(Collectors.groupingBy(
+                        record -> byKey.getOrDefault(record.key(), new Needer("other", record.key()))));
     }
 
     private Map<FileRef, Long> rowCounts(Entry record, FileSet lost) {

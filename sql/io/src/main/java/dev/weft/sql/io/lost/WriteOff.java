@@ -4,11 +4,12 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.catalog.Catalog;
-import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.catalog.Belongings;
+import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.Tables;
@@ -21,6 +22,8 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Versions;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
@@ -33,7 +36,7 @@ import java.util.stream.Stream;
 
 /**
  * {@code WRITE OFF LOST FILES [FROM table]}. A table that needs a lost file gives up that file's rows, and its history. Models that were
- * trained on such files let go of them too, or they would fail every backup.
+ * trained on such files let go of them too, or they would fail every backup. Without a name, it also takes in dropped tables and each {@link LostVersion}.
  *
  * @param table its name, perhaps after its schema's; empty for all tables
  */
@@ -53,7 +56,7 @@ record WriteOff(Catalog catalog, Store store, Fan fan, Access access, List<Strin
         access.permissions(context.scope()).requireAdministrator("write off lost files");
         try (PinnedSnapshot pin = store.pin()) {
             Snapshot snapshot = pin.snapshot();
-            Map<SchemaTableName, Relation.Table> tables = chosenIn(snapshot, context.schema());
+            Map<SchemaTableName, Relation.Table> tables = chosenIn(snapshot, context);
             Set<FileRef> lost =
                     LostFiles.in(snapshot, store, fan).lost().stream().collect(Collectors.toSet());
             if (lost.isEmpty()) {
@@ -62,10 +65,24 @@ record WriteOff(Catalog catalog, Store store, Fan fan, Access access, List<Strin
             var committer = new TableCommitter(catalog, store, new ManifestTree(store, 0));
             List<List<Object>> rows = new ArrayList<>();
             tables.forEach((name, seen) -> {
-                if (needsAny(recordsOf(name, seen, snapshot).flatMap(record -> record.roots().stream()), lost)) {
+                if (needsAny(Belongings.of(snapshot, name, seen).roots(), lost)) {
                     rows.add(List.of(name.toString(), committer.writeOff(name, seen, lost)));
                 }
             });
+            if (table.isEmpty()) {
+                for (DroppedTable dropped : DroppedTable.tablesIn(snapshot)) {
+                    if (needsAny(Belongings.of(snapshot, dropped).roots(), lost)) {
+                        rows.add(List.of(dropped.name() + " (dropped)", committer.writeOff(dropped, lost)));
+                    }
+                }
+                for (LostVersion old : LostVersion.all(snapshot, store, fan)) {
+                    committer.apply(old::writeOff);
+                    rows.add(List.of(
+                            "%s (version %d)"
+                                    .formatted(old.model().name(), old.version().number()),
+                            0L));
+                }
+            }
             for (Model model : Models.all(snapshot)) {
                 snapshot.scan(Versions.recipePrefix(model)).stream()
                         .filter(recipe -> table.isEmpty()
@@ -77,19 +94,17 @@ record WriteOff(Catalog catalog, Store store, Fan fan, Access access, List<Strin
         }
     }
 
-    private Map<SchemaTableName, Relation.Table> chosenIn(Snapshot snapshot, String schema) {
+    private Map<SchemaTableName, Relation.Table> chosenIn(Snapshot snapshot, Command.Context context) {
         if (table.isEmpty()) {
             return Tables.all(snapshot);
         }
-        var name = new SchemaTableName(table.size() > 1 ? table.getFirst() : schema, table.getLast());
+        if (!"weft".equals(context.catalog())) {
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "Only tables of the catalog weft can be written off; USE weft.main first");
+        }
+        var name = new SchemaTableName(table.size() > 1 ? table.getFirst() : context.schema(), table.getLast());
         return Map.of(name, Tables.table(snapshot, name).orElseThrow(() -> new TableNotFoundException(name)));
-    }
-
-    private static Stream<Entry> recordsOf(SchemaTableName name, Relation.Table table, Snapshot snapshot) {
-        String key = Tables.key(name);
-        String id = "/" + table.id() + "/";
-        return snapshot.scan("").stream()
-                .filter(record -> record.key().equals(key) || record.key().contains(id));
     }
 
     /** The recipe still describes all that its job read, so computing a version again fails, and never goes on without those rows. */

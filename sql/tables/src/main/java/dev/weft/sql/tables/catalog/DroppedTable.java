@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -165,6 +167,34 @@ public record DroppedTable(String key, SchemaTableName name, long revision, Inst
     /** Its record, if it is no view. */
     public Relation.Table table() {
         return (Relation.Table) relation;
+    }
+
+    /** Gives up its history and all rows but those under these roots, if it still lies dropped. Returns how many rows went. */
+    long writeOff(Transaction.Builder change, List<Subtree> roots, Set<FileRef> lost) {
+        Snapshot snapshot = change.snapshot();
+        if (snapshot.get(key).isEmpty()) {
+            return 0;
+        }
+        DroppedTable now = of(snapshot.get(key).orElseThrow());
+        Relation.Table table = now.table();
+        TableVersion last = table.current();
+        String shelf = TableHistory.definitionKey(table);
+        if (snapshot.get(shelf, FileRef.class).filter(lost::contains).isPresent()) {
+            now.purge(change);
+            return last.rows();
+        }
+        now.parts(snapshot).map(Entry::key).filter(part -> !part.equals(shelf)).forEach(change::delete);
+        var rest = new TableVersion(
+                last.number() + 1, change.commitDate(), TableOperation.CHANGE, last.definition(), roots);
+        change.requireUnchanged(key);
+        TableHistory.prefixes(table).forEach(change::requireUnchangedUnder);
+        if (!roots.equals(last.roots())) {
+            change.put(
+                    key,
+                    new Relation.Table(table.id(), table.definedAt(), rest.number(), table.keepVersions(), rest),
+                    rest.rootNames());
+        }
+        return last.rows() - rest.rows();
     }
 
     /** Deletes it for good. */

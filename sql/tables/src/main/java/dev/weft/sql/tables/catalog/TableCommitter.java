@@ -292,9 +292,7 @@ public final class TableCommitter {
             apply(change -> {
                 Table table = TableRules.stillThere(change.snapshot(), name, seen);
                 TableVersion old = table.current();
-                List<Subtree> roots = old.roots().stream()
-                        .flatMap(root -> writer.without(root, lost::contains, _ -> true).stream())
-                        .toList();
+                List<Subtree> roots = rootsWithout(old, lost, writer);
                 rows.set(old.rows() - roots.stream().mapToLong(Subtree::rows).sum());
                 if (!roots.equals(old.roots())) {
                     TableRules.commit(
@@ -312,6 +310,22 @@ public final class TableCommitter {
             });
         }
         return rows.get();
+    }
+
+    /** The same for a dropped table, whose other rows can still be brought back. */
+    public long writeOff(DroppedTable seen, Set<FileRef> lost) {
+        AtomicLong rows = new AtomicLong();
+        try (OpenLease open = store.openLease("writing off files of " + seen.name())) {
+            List<Subtree> roots = rootsWithout(seen.table().current(), lost, writer(seen.table(), open.lease()));
+            apply(change -> rows.set(seen.writeOff(open.lease().guardAndEnd(change), roots, lost)));
+        }
+        return rows.get();
+    }
+
+    private static List<Subtree> rootsWithout(TableVersion version, Set<FileRef> lost, TreeWriter writer) {
+        return version.roots().stream()
+                .flatMap(root -> writer.without(root, lost::contains, _ -> true).stream())
+                .toList();
     }
 
     /** Removes every row, and returns how many there were. */

@@ -19,8 +19,7 @@ import java.util.List;
  *
  * @param node an id, an address, or the name of a machine that has one node
  */
-record DrainNode(Membership membership, Access access, String node, Member.State state)
-        implements Command {
+record DrainNode(Membership membership, Access access, String node, Member.State state) implements Command {
     @Override
     public List<ColumnMetadata> columns() {
         return List.of(new ColumnMetadata("node_id", VARCHAR));

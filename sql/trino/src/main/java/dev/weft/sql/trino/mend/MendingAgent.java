@@ -63,6 +63,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "StageMends",
             "SyntaxMends",
             "TextMends",
+            "ViewMends",
             "WindowSums");
 
     /** The packages that only the loader for attached catalogs has. It also has the classes that hold their mends. */

@@ -110,8 +110,7 @@ public final class LiveNodes implements InternalNodeManager {
             Optional<NodeReport> lastReport =
                     node.membership().lastReport(member.id()).filter(SqlReadiness::isAnnouncedIn);
             lastReport.ifPresent(last -> boots.put(member.id(), last.bootId()));
-            (lastReport.isEmpty() ? down : member.drains() ? draining : active)
-                    .add(toTrino(member));
+            (lastReport.isEmpty() ? down : member.drains() ? draining : active).add(toTrino(member));
         }
         Consumer<InternalNode> setAside = each -> {
             active.remove(each);

@@ -1,0 +1,128 @@
+package dev.weft.sql.io.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Migration;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
+import dev.weft.store.backup.Archive;
+import dev.weft.store.backup.FolderTarget;
+import dev.weft.store.backup.Movers;
+import dev.weft.store.backup.TargetAddress;
+import dev.weft.store.node.StoreNode;
+import dev.weft.testkit.MemoryCluster;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A target with three backups, each of one record with a file of its own. */
+final class DamagedBackupsTest {
+    private static final String KEY = "anything/1";
+
+    private final MemoryCluster cluster = new MemoryCluster();
+    private final ClusterNode node = cluster.addNode();
+    private final List<Path> files = new ArrayList<>();
+
+    @TempDir
+    private Path dir;
+
+    private Store store;
+    private Movers movers;
+    private Archive archive;
+
+    @BeforeEach
+    void backUpOnThreeDays() throws Exception {
+        archive = new Archive(TargetAddress.of(dir.resolve("backup")), new FolderTarget(dir.resolve("backup")));
+        store = StoreNode.start(node, dir.resolve("node"));
+        movers = new Movers(
+                node,
+                store,
+                _ -> archive.target(),
+                Thread::startVirtualThread,
+                Thread::startVirtualThread,
+                new Random());
+        for (int day = 1; day <= 3; day++) {
+            changeAndBackUp(day);
+            String name = archive.dates().getLast().name();
+            for (String kind : List.of("json", "files")) {
+                Files.move(dir.resolve("backup/dates/%s.%s.gz".formatted(name, kind)), item(day, kind));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, json", "2, json", "3, json", "1, files", "2, files", "3, files"})
+    void damageBlocksNoOtherBackupAndLetsNothingBeDeleted(int damaged, String kind) throws Exception {
+        byte[] bytes = Files.readAllBytes(item(damaged, kind));
+        bytes[bytes.length - 8] ^= 1;
+        Files.write(item(damaged, kind), bytes);
+
+        List<String> lines = backups().list().lines().toList();
+        for (int day = 1; day <= 3; day++) {
+            String date = "2020-01-0" + day;
+            if (day == damaged) {
+                assertThat(lines.get(day - 1)).startsWith(date).contains("is damaged");
+                assertThatThrownBy(() -> restore(damaged == 3 ? "" : date)).hasMessageContaining("is damaged");
+            } else {
+                assertThat(lines.get(day - 1)).contains("files: 1");
+                assertThat(restore(date)).isEqualTo(day);
+            }
+        }
+        changeAndBackUp(4);
+        assertThat(restore("")).isEqualTo(4);
+        if (damaged > 1) {
+            assertThatThrownBy(() -> backups().expire(3)).hasMessageContaining("is damaged");
+        }
+        assertThat(files).allMatch(Files::exists);
+
+        assertThat(backups().expire(1)).isEqualTo("Backups expired: 3; kept: 1.");
+    }
+
+    private Path item(int day, String kind) {
+        return dir.resolve("backup/dates/%1$09d-2020010%1$dT000000Z-0.%2$s.gz".formatted(day, kind));
+    }
+
+    private void changeAndBackUp(int content) throws Exception {
+        try (OpenLease open = store.openLease("test")) {
+            FileRef file = store.write(
+                            open.lease(), CopyPlacement.table(), ByteBuffer.wrap(new byte[] {(byte) content}))
+                    .ref();
+            cluster.catalog()
+                    .update(snapshot -> Transaction.on(snapshot)
+                            .put(KEY, file, List.of(file.toString()))
+                            .build());
+            files.add(dir.resolve("backup").resolve(Archive.nameOf(file)));
+        }
+        backups().take(new BackupOrder.Take(9, false, false));
+    }
+
+    private int restore(String date) throws Exception {
+        cluster.catalog()
+                .update(snapshot -> Transaction.on(snapshot).delete(KEY).build());
+        new Restores(node, store, movers, new Migration(List.of()), archive, job())
+                .restore(new BackupOrder.Restore(date, Optional.empty()));
+        return store.readAll(
+                        cluster.catalog().snapshot().get(KEY, FileRef.class).orElseThrow())[0];
+    }
+
+    private Backups backups() {
+        return new Backups("old", store, movers, archive, job());
+    }
+
+    private BackupJob job() {
+        return new BackupJob(new BackupOrder(archive.address(), new BackupOrder.Take(9, false, false)));
+    }
+}
