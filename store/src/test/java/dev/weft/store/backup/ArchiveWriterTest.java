@@ -247,7 +247,8 @@ final class ArchiveWriterTest {
     void nothingIsDeletedBesideAListThatCannotBeRead() throws IOException {
         List<FileRef> files = write(1);
         Files.writeString(folder.resolve("dates/" + backUp(files).name() + ".files.gz"), "damaged");
-        assertThatThrownBy(() -> backUp(write(1))).hasMessageContaining("is damaged");
+        backUp(write(1));
+        assertThat(archive().dates()).hasSize(2);
         assertThat(folder.resolve(Archive.nameOf(files.getFirst()))).exists();
     }
 

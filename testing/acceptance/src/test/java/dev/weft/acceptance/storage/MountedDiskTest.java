@@ -85,6 +85,28 @@ final class MountedDiskTest {
         }
     }
 
+    @Test
+    void keptFilesGiveWayToANodeThatStartsOnAFullDisk() throws IOException {
+        assumeTrue(succeeds("unshare -rm mount -t tmpfs none \"$0\""), "This machine lets no test mount a disk");
+        makeANamespace("-rm");
+        mountAnEmptyDisk();
+        start().orThrow();
+        try (Sql sql = connect()) {
+            sql.execute("CREATE TABLE first AS " + ROWS);
+            sql.execute("DROP TABLE first");
+            Await.until(
+                    "its files are kept",
+                    () -> sql.longValue("SELECT count_if(kept_bytes > 60e6) FROM system.nodes") == 1);
+        }
+        local("stop").orThrow();
+        shell("cat /dev/zero > \"$0/filler\" || truncate -s -16K \"$0/filler\"");
+
+        start().orThrow();
+        try (Sql sql = connect()) {
+            assertThat(sql.column("SHOW TABLES")).isEmpty();
+        }
+    }
+
     /** The file system is told to write nothing by itself for ten minutes. */
     @Test
     void aFolderThatWasCopiedIntoPlaceSurvivesALossOfPower() throws IOException {

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
@@ -105,6 +106,18 @@ final class RestoresTest {
         catalog.update(snapshot -> Ages.advance(snapshot, Duration.ofHours(1)));
         RestoredFiles.discardAbandoned(catalog);
         assertThat(restore("")).endsWith("read: 5B).");
+    }
+
+    @Test
+    @KnownBug(value = "failed-restore-keeps-disks-full", failsWith = "the checkpoints")
+    void aCancelledRestoreGivesUpItsFiles() {
+        var order = new BackupOrder.Restore("", Optional.empty());
+        BackupJob job = jobOf(order);
+        job.headway.cancel();
+        var restores = new Restores(
+                nodes.getFirst(), stores.getFirst(), movers.getFirst(), new Migration(List.of()), archive, job);
+        assertThatThrownBy(() -> restores.restore(order)).hasMessageContaining("cancelled");
+        assertThat(catalog.snapshot().scan("restore/")).as("the checkpoints").isEmpty();
     }
 
     @Test

@@ -1,0 +1,16 @@
+# Views of `SELECT *` broke when an upgrade added columns
+
+- **Area:** store
+- **Class:** PROMISE
+- **State:** fixed
+- **Found by:** the outside check of 377fade0 (R2)
+- **Reproduction:** none
+- **Test:** `ScriptsTest`
+
+**How it showed.** Stored views over `evaluate`, a model's versions and the system's tables were called stale.
+
+**Cause.** A view's text keeps its star, and the engine wants as many columns as were stored.
+
+**Fix.** `ViewMends` then selects the stored columns by name, as the script `answers/views.sql` shows. Nothing stored changes. A view stays stale if new columns could change its rows, as with `DISTINCT *` or `UNION`.
+
+**Cost.** Such a view is analysed twice, and its own `ORDER BY` counts only with a `LIMIT`.
