@@ -8,16 +8,7 @@ import dev.weft.sql.spi.Mend;
 import io.trino.metadata.ViewColumn;
 import io.trino.spi.TrinoException;
 import io.trino.sql.parser.SqlParser;
-import io.trino.sql.tree.AllColumns;
-import io.trino.sql.tree.AutoGroupBy;
 import io.trino.sql.tree.Identifier;
-import io.trino.sql.tree.LongLiteral;
-import io.trino.sql.tree.Node;
-import io.trino.sql.tree.Select;
-import io.trino.sql.tree.SetOperation;
-import io.trino.sql.tree.SortItem;
-import io.trino.sql.tree.Union;
-import io.trino.sql.util.AstUtils;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 
@@ -51,7 +42,7 @@ public final class ViewMends {
         } catch (TrinoException e) {
             if (!e.getErrorCode().equals(VIEW_IS_STALE.toErrorCode())
                     || !e.getRawMessage().contains("stored view column count")
-                    || AstUtils.preOrder(new SqlParser().createStatement(sql)).anyMatch(ViewMends::heedsNewColumns)) {
+                    || Stars.couldChangeRows(new SqlParser().createStatement(sql))) {
                 throw e;
             }
             String names = columns.stream()
@@ -77,16 +68,5 @@ public final class ViewMends {
                 throw e;
             }
         }
-    }
-
-    /** Whether this part of a query compares whole rows, or counts columns. */
-    private static boolean heedsNewColumns(Node node) {
-        return switch (node) {
-            case Select select ->
-                select.isDistinct() && select.getSelectItems().stream().anyMatch(AllColumns.class::isInstance);
-            case Union union -> union.isDistinct();
-            case SortItem item -> item.getSortKey() instanceof LongLiteral;
-            default -> node instanceof SetOperation || node instanceof AutoGroupBy;
-        };
     }
 }
