@@ -135,7 +135,7 @@ final class StoreSaboteur {
             case NEW_NODE ->
                 world.add(world.random.nextInt(3) == 0 ? node.member.machine() : world.newName("m"), false, true);
             case DRAIN -> {
-                return drain(node);
+                return drain(node, secondsMax);
             }
             case ENDLESS_DRAIN -> {
                 return drainAllBut(node, secondsMax);
@@ -202,7 +202,7 @@ final class StoreSaboteur {
         return successor;
     }
 
-    private boolean drain(Node node) {
+    private boolean drain(Node node, int secondsMax) {
         long machinesLeft = world.soundMembers()
                 .filter(member -> !member.id().equals(node.member.id()))
                 .map(Member::machine)
@@ -211,7 +211,12 @@ final class StoreSaboteur {
         if (machinesLeft < 2) {
             return false;
         }
-        world.record(node.member.withState(Member.State.DRAINING_BY_FORCE));
+        if (world.withPatientDrains) {
+            world.record(node.member.withState(Member.State.DRAINING));
+            after(secondsMax, () -> world.add(world.newName("m"), false, true));
+        } else {
+            world.record(node.member.withState(Member.State.DRAINING_BY_FORCE));
+        }
         return true;
     }
 

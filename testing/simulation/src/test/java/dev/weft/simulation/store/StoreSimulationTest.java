@@ -83,6 +83,15 @@ final class StoreSimulationTest {
     }
 
     @Test
+    void drainsThatAreNotForcedLoseNothingAndEnd() {
+        Map<String, Long> totals =
+                Seeds.run(Seeds.count(15), seed -> new StoreSimulation(seed, Variant.WITH_PATIENT_DRAINS).run());
+        if (SCHEDULES >= 60) {
+            assertThat(totals).containsKey("DRAIN");
+        }
+    }
+
+    @Test
     void aSeedReplays() {
         assertThat(new StoreSimulation(Seeds.FIRST, Variant.WITH_RECOVERIES).run())
                 .isEqualTo(new StoreSimulation(Seeds.FIRST, Variant.WITH_RECOVERIES).run());

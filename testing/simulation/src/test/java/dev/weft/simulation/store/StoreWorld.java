@@ -58,6 +58,8 @@ final class StoreWorld extends SimulatedWorld {
         /** No unneeded copy is kept, so none can hide that a file was collected too early. */
         WITHOUT_RETENTION,
         WITH_RETENTION,
+        /** A single node's drain is not forced, and gets its spare machine late. */
+        WITH_PATIENT_DRAINS,
         /** All the copies of a file that stay go bad just as a move ends, after they have been checked. */
         WITH_AMBUSHES,
         /** Clients also write checkpoints, and the catalog is recovered from old copies. */
@@ -66,6 +68,7 @@ final class StoreWorld extends SimulatedWorld {
 
     final boolean withRecoveries;
     final boolean withAmbushes;
+    final boolean withPatientDrains;
     final Duration retention;
 
     /** How far the wall clock has been put forward. */
@@ -93,6 +96,7 @@ final class StoreWorld extends SimulatedWorld {
         super(new Random(seed), new Scheduler(new Random(~seed)));
         this.withRecoveries = variant == Variant.WITH_RECOVERIES;
         this.withAmbushes = variant == Variant.WITH_AMBUSHES;
+        this.withPatientDrains = variant == Variant.WITH_PATIENT_DRAINS;
         this.retention = variant == Variant.WITHOUT_RETENTION ? Duration.ZERO : Duration.ofDays(1);
         this.onBoot = onBoot;
     }
