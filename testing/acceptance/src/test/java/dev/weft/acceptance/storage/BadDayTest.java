@@ -95,6 +95,7 @@ final class BadDayTest {
             writesOffWhatNoBackupHas(sql, disks);
             writesOffADroppedTablesFiles(sql, disks);
             doesWithoutTheLostFilesOfOldVersions(sql);
+            keepsVersionsWhoseLostEncodingABackupHas(sql);
 
             assertThat(cluster.nodes())
                     .allSatisfy(
@@ -162,6 +163,24 @@ final class BadDayTest {
         assertThat(sql.rows("SELECT * FROM system.lost_files")).isEmpty();
         assertThat(sql.column("SELECT version FROM refitted.versions")).containsExactly(2L);
         assertThat(sql.column("SELECT version FROM twin.versions")).containsExactly(2L);
+    }
+
+    private void keepsVersionsWhoseLostEncodingABackupHas(Sql sql) throws IOException {
+        Set<String> before = storedFiles();
+        sql.execute("CREATE MODEL saved WITH (label = 'day', hidden = ARRAY[8]) AS TABLE days");
+        List<String> encoding =
+                storedFiles().stream().filter(file -> !before.contains(file)).toList();
+        weft(S3Server.SECRET_KEY, "backup").orThrow();
+        sql.execute("TRAIN MODEL saved TO VERSION 1");
+        sql.execute("TRAIN MODEL saved TO VERSION 2");
+        Await.until("the encoding is lost", () -> {
+            deleteCopies(encoding);
+            return sql.column("SELECT name FROM system.lost_files").contains("saved");
+        });
+
+        assertThat(weft(S3Server.SECRET_KEY, "backup").orThrow().messages()).doesNotContain("leaves out");
+        assertThat(sql.rows("WRITE OFF LOST FILES")).isEmpty();
+        assertThat(sql.column("SELECT version FROM saved.versions")).contains(1L, 2L);
     }
 
     private void lose(List<String> files, Sql sql) {

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 record BackupContents(Snapshot snapshot, Store store, ArchiveWriter archive, Fan fan, Consumer<String> warnings) {
     SavedBackup choose(BackupListing whole, Optional<BackupListing> earlier) {
         BackupListing listing = whole;
-        for (LostVersion lost : LostVersion.all(snapshot, store, fan)) {
+        for (LostVersion lost : LostVersion.all(snapshot, store, fan, archive::has)) {
             listing = withoutUnlessSaved(listing, lost, earlier);
         }
         Set<FileRef> leftOut = lossesToLeaveOut();

@@ -32,10 +32,9 @@ public record LostFiles(FileSet lost, long unreachable) {
         return among(NeededFiles.of(snapshot.scan(""), store, fan), store, fan);
     }
 
-    /** Some lost file, among this one and those that it lists. */
-    public static Optional<FileRef> anyUnder(FileRef root, Store store, Fan fan) {
-        return among(NeededFiles.of(Stream.of(root.toString()), store, fan), store, fan).lost().stream()
-                .findFirst();
+    /** The lost files among this one and those that it lists. */
+    static Stream<FileRef> under(FileRef root, Store store, Fan fan) {
+        return among(NeededFiles.of(Stream.of(root.toString()), store, fan), store, fan).lost().stream();
     }
 
     private static LostFiles among(FileSet needed, Store store, Fan fan) {

@@ -18,6 +18,8 @@ import dev.weft.training.version.Versions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * An old version that has lost every copy of some file, and that a backup or a write-off can do without. It is neither its
@@ -30,23 +32,19 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public record LostVersion(Model model, Version version, FileRef encoding, String loss, Optional<Version> remainder) {
     private static final int VERSIONS_AT_ONCE = 16;
 
-    public static List<LostVersion> all(Snapshot snapshot, Store store, Fan fan) {
-        record Old(Model model, Version version, FileRef encoding) {}
+    /** @param isSaved whether a lost file can be had elsewhere, so that an encoding or held-out rows do not count as lost */
+    public static List<LostVersion> all(Snapshot snapshot, Store store, Fan fan, Predicate<FileRef> isSaved) {
+        record Old(Model model, Version version) {}
         List<Old> dispensable = Models.all(snapshot).stream()
-                .flatMap(model -> dispensable(snapshot, model).stream()
-                        .map(version -> new Old(
-                                model,
-                                version,
-                                Versions.recipeOf(snapshot, model, version)
-                                        .model()
-                                        .inputs()
-                                        .encoding())))
+                .flatMap(model -> dispensable(snapshot, model).stream().map(version -> new Old(model, version)))
                 .toList();
+        Function<FileRef, Optional<FileRef>> lostUnder = root ->
+                LostFiles.under(root, store, fan).filter(isSaved.negate()).findFirst();
         List<LostVersion> lost = new CopyOnWriteArrayList<>();
         for (List<Old> some : Lists.partition(dispensable, VERSIONS_AT_ONCE)) {
             FanOut.run(
                     some,
-                    old -> of(old.model(), old.version(), old.encoding(), store, fan)
+                    old -> of(snapshot, old.model(), old.version(), store, lostUnder)
                             .ifPresent(lost::add));
         }
         return lost;
@@ -80,13 +78,23 @@ public record LostVersion(Model model, Version version, FileRef encoding, String
                 .toList();
     }
 
-    private static Optional<LostVersion> of(Model model, Version version, FileRef encoding, Store store, Fan fan) {
+    private static Optional<LostVersion> of(
+            Snapshot snapshot,
+            Model model,
+            Version version,
+            Store store,
+            Function<FileRef, Optional<FileRef>> lostUnder) {
+        FileRef encoding =
+                Versions.recipeOf(snapshot, model, version).model().inputs().encoding();
+        // Giving up a version would not end the need for the model's present encoding.
+        Optional<FileRef> formerEncoding =
+                Optional.of(encoding).filter(file -> !file.equals(model.inputs().encoding()));
         try {
             return DamageProbe.whatIsLost(version, store)
-                    .or(() -> LostFiles.anyUnder(encoding, store, fan).map(file -> describe(version, "encoding", file)))
+                    .or(() -> formerEncoding.flatMap(lostUnder).map(file -> describe(version, "encoding", file)))
                     .map(loss -> new LostVersion(model, version, encoding, loss, Optional.empty()))
                     .or(() -> version.heldOut()
-                            .flatMap(heldOut -> LostFiles.anyUnder(heldOut.rows(), store, fan))
+                            .flatMap(heldOut -> lostUnder.apply(heldOut.rows()))
                             .map(file -> new LostVersion(
                                     model,
                                     version,

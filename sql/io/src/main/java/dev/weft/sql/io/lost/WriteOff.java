@@ -75,7 +75,7 @@ record WriteOff(Catalog catalog, Store store, Fan fan, Access access, List<Strin
                         rows.add(List.of(dropped.name() + " (dropped)", committer.writeOff(dropped, lost)));
                     }
                 }
-                for (LostVersion old : LostVersion.all(snapshot, store, fan)) {
+                for (LostVersion old : LostVersion.all(snapshot, store, fan, _ -> false)) {
                     committer.apply(old::writeOff);
                     rows.add(List.of(
                             "%s (version %d)"
