@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
+import dev.weft.training.version.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,6 +101,23 @@ final class LostVersionsTest {
             assertThat(service.submit(ModelRef.to(staged.model), StagedModel.request(new TrainRequest.ToVersion(0))))
                     .isEqualTo(new TrainingService.Accepted(staged.job()));
         }
+    }
+
+    /** A backup that is restored on one machine records one copy, and repair does not raise that. */
+    @Test
+    void aVersionThatHasItsSecondCopyBackIsCloned() {
+        Version trained = staged.train(0.5f);
+        Model model = staged.model;
+        staged.gateway.catalog().update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            Versions.put(change, model, trained.withFiles(trained.manifest(), 1));
+            return change.build();
+        });
+        var clone = new Model("clone", "other", Instant.EPOCH, model.definition(), model.inputs());
+
+        commands().clone(model, VersionSelector.LATEST, clone, UnaryOperator.identity());
+
+        assertThat(Versions.latest(staged.now(), clone).map(Version::minCopies)).contains(2);
     }
 
     private VersionCommands commands() {

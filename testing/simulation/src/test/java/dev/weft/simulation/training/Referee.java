@@ -360,7 +360,7 @@ final class Referee implements World.Witness {
         double margin = recipe.model().options().publishing().margin();
         float rise = loss / ToyValidator.loss(published, tonight);
         long earlier = expectedByModel.get(recipe.model().id()).get(published.number()).source;
-        return (rise > 1 && (1 + published.standing().decline()) * rise - 1 > 3 * margin)
+        return declinesTooFar(published, rise, margin)
                 || LongStream.of(tonight, earlier)
                         .anyMatch(source -> ToyValidator.loss(result, source)
                                 > ToyValidator.loss(published, source) * (1 + margin));
@@ -369,9 +369,14 @@ final class Referee implements World.Witness {
     /** A lost version can be compared only on its own rows. */
     private boolean passesOnRowsOf(Version lost, Version result, Model model) {
         long source = expectedByModel.get(model.id()).get(lost.number()).source;
-        return ToyValidator.loss(result, source)
-                <= ToyValidator.loss(lost, source)
-                        * (1 + model.options().publishing().margin());
+        double margin = model.options().publishing().margin();
+        float loss = ToyValidator.loss(result, source);
+        float recorded = ToyValidator.loss(lost, source);
+        return loss <= recorded * (1 + margin) && !declinesTooFar(lost, loss / recorded, margin);
+    }
+
+    private static boolean declinesTooFar(Version published, float rise, double margin) {
+        return rise > 1 && (1 + published.standing().decline()) * rise - 1 > 3 * margin;
     }
 
     /** Whether a result was probed in vain. If it is called lost, the file that is named must really be gone. */

@@ -107,8 +107,8 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             Optional<Version> best = trend.filter(known -> known.bestVersion() != original.number())
                     .flatMap(known -> Versions.find(pin.snapshot(), model, known.bestVersion()))
                     .filter(version -> DamageProbe.whatIsLost(version, store).isEmpty())
-                    .map(version -> version.clonedFrom(model.name(), version.trend()));
-            Version first = original.clonedFrom(model.name(), trend).endingJob();
+                    .map(version -> cloned(model, version, version.trend()));
+            Version first = cloned(model, original, trend).endingJob();
 
             return cluster.catalog().update(snapshot -> {
                 var gate = new VersionGate(cluster, store);
@@ -119,6 +119,12 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                         .build();
             });
         }
+    }
+
+    /** The gate will count two copies, also of a version that was recorded with one and has been repaired since. */
+    private static Version cloned(Model model, Version original, Optional<HoldoutTrend> trend) {
+        return original.clonedFrom(model.name(), trend)
+                .withFiles(original.manifest(), Math.max(original.minCopies(), Jobs.MACHINES_PER_BLOCK_MIN));
     }
 
     public void tag(ModelRef wanted, String tag, VersionSelector selector) {
