@@ -164,6 +164,16 @@ final class SearchEndingTest {
     }
 
     @Test
+    void aStopBeforeAnyTrialNamesALostLatestVersion() throws Exception {
+        staged.lose(staged.train(0.4f));
+        staged.search(UNTIMED);
+        staged.stop();
+        staged.drive(1);
+
+        assertThat(staged.awaitEnd().unpublishedBecause()).get().asString().contains("Version 1 has lost every copy");
+    }
+
+    @Test
     void aModelIsTooLargeOnlyIfAllNodesAreUp() {
         Model wide = Searches.withOptionsOf(
                 staged.model, Trial.of(1, Map.of("hidden", List.of(16_384, 16_384)), Trial.State.WAITING));

@@ -49,17 +49,9 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         if (error.isPresent() || Versions.latest(snapshot, model).isEmpty()) {
             return commit(Jobs.end(snapshot, run, error, cluster.catalog().now()));
         }
-        Optional<String> unmended = Versions.latest(snapshot, model)
-                .filter(latest -> !current.hasMade(latest) && !mayComputeAgain(current) && !current.trainsTrial())
-                .flatMap(latest -> DamageProbe.whatIsKnownLost(latest, store))
-                .map(loss -> notComputedAgain(loss, model));
+        Optional<Transaction> unmended = endIfUnmended(snapshot, run);
         if (unmended.isPresent()) {
-            return commit(Jobs.end(
-                    Transaction.on(snapshot),
-                    run,
-                    unmended.filter(_ -> !current.stopping()),
-                    new HoldoutVerdict(Optional.empty(), unmended),
-                    cluster.catalog().now()));
+            return commit(unmended.get());
         }
         if (model.options().validation().isEmpty()) {
             // This needs no pin: the record commits only if the model's versions are still those of the snapshot.
@@ -155,6 +147,34 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             return commit(Searches.end(
                     transaction, job, verdict, undoing, cluster.catalog().now()));
         }
+    }
+
+    /** Ends a search that has no trial to commit. */
+    public Outcome finishWithoutTrial(RunId run, Optional<String> error, Optional<String> reason) {
+        Snapshot snapshot = cluster.catalog().snapshot();
+        Optional<Transaction> unmended = error.isPresent() ? Optional.empty() : endIfUnmended(snapshot, run);
+        return commit(unmended.orElseGet(() -> Jobs.end(
+                Transaction.on(snapshot),
+                run,
+                error,
+                new HoldoutVerdict(Optional.empty(), reason),
+                cluster.catalog().now())));
+    }
+
+    /** The end of a job that found its model's latest version lost, and may no longer compute it again. */
+    private Optional<Transaction> endIfUnmended(Snapshot snapshot, RunId run) {
+        Job job = Jobs.current(snapshot, run);
+        Model model = job.recipe().orElseThrow().model();
+        return Versions.latest(snapshot, model)
+                .filter(latest -> !job.hasMade(latest) && !mayComputeAgain(job) && !job.trainsTrial())
+                .flatMap(latest -> DamageProbe.whatIsKnownLost(latest, store))
+                .map(loss -> notComputedAgain(loss, model))
+                .map(reason -> Jobs.end(
+                        Transaction.on(snapshot),
+                        run,
+                        Optional.of(reason).filter(_ -> !job.stopping()),
+                        new HoldoutVerdict(Optional.empty(), Optional.of(reason)),
+                        cluster.catalog().now()));
     }
 
     private static String notComputedAgain(String loss, Model model) {

@@ -20,7 +20,6 @@ import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.job.records.FencedException;
-import dev.weft.training.job.records.HoldoutVerdict;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.Search;
@@ -261,13 +260,7 @@ public final class SearchDriver implements AutoCloseable {
             if (closed || !over.getAsBoolean()) {
                 throw e;
             }
-            cluster.catalog()
-                    .update(snapshot -> Jobs.end(
-                            Transaction.on(snapshot),
-                            run,
-                            Optional.empty(),
-                            new HoldoutVerdict(Optional.empty(), Optional.of("The search ended before it was judged")),
-                            cluster.catalog().now()));
+            finisher().finishWithoutTrial(run, Optional.empty(), Optional.of("The search ended before it was judged"));
         }
     }
 
@@ -321,8 +314,7 @@ public final class SearchDriver implements AutoCloseable {
                         .flatMap(trial -> trial.error().stream())
                         .findFirst()
                         .map(reason -> "No trial gave a result. " + reason);
-                cluster.catalog()
-                        .commit(Jobs.end(snapshot, run, error, cluster.catalog().now()));
+                finisher().finishWithoutTrial(run, error, Optional.empty());
             }
         }
     }
