@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 673, 643 are fixed and 30 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 701, 667 are fixed and 34 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -47,6 +47,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A gateway that was frozen during a recovery served the lost history as current](absent-gateway-served-a-lost-history.md) | B21 | fixed |
 | WRONG | [A gateway without a majority went by the attached catalogs that it had last known](dropped-catalog-was-usable-without-a-majority.md) |  | fixed |
 | WRONG | [`weft recover` founded an empty cluster if the survivor was silent for three seconds](recover-founded-an-empty-cluster.md) | B9 | fixed |
+| WRONG | [A short pause moved the catalog's time while the leader's clock was wrong](slow-clock-readings-move-the-catalogs-time.md) |  | fixed |
 | WRONG | [A follower kept entries that were never committed beneath an image that contradicted them](stale-entries-were-kept-beneath-an-image.md) |  | fixed |
 | WRONG | [`TRAIN` failed with "Job N ended long ago" while its job ran, so that a retry trained twice](train-failed-though-its-job-ran.md) | A4 | fixed |
 | HANG | [One damaged identity file kept the whole cluster down after a loss of power](damaged-identity-stopped-the-cluster.md) | K1 | fixed |
@@ -179,8 +180,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Two distinct counts over an Iceberg table lost the group whose key is NULL](two-distinct-counts-lost-the-group-of-null.md) |  | fixed |
 | WRONG | [width_bucket put a value that was within its bounds outside them](value-within-the-bounds-had-no-bucket.md) |  | fixed |
 | WRONG | [The variance of numbers beyond 1e154 is NaN](variance-of-huge-numbers-is-nan.md) |  | **open** |
+| WRONG | [A view of a star gave other rows once its table had gained a column](view-of-a-star-changed-its-rows.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
+| WRONG | [A write under a slow clock answered for the time before it](write-under-a-slow-clock-stands-for-the-past.md) |  | fixed |
 | HOLE | [The address of a refusal answered for any statement](address-of-a-refusal-answered-for-any-statement.md) |  | fixed |
 | CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
@@ -207,6 +210,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [A recursion over a ranked view had too many stages](shared-results-used-up-the-stages.md) | O10 | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
+| PROMISE | [A gateway whose clock was behind refused reads of recent moments](slow-gateway-takes-the-past-for-the-future.md) |  | fixed |
 | PROMISE | [A small `INSERT` into a table without a layout can write a file on each node](small-insert-writes-a-file-on-each-node.md) | M6 | **open** |
 | PROMISE | [A few unusual statements get an internal error](some-statements-get-an-internal-error.md) |  | **open** |
 | PROMISE | [A worker merged nothing until a query had reached it](started-workers-merged-nothing.md) | Y8 | fixed |
@@ -217,6 +221,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A transaction lost the version that it had read by time](transaction-loses-a-version-read-by-time.md) | M5 | fixed |
 | PROMISE | [Comparing a truncated time with a constant in its type's first year failed](truncated-time-compared-with-the-first-year-fails.md) |  | fixed |
 | PROMISE | [TRY let the overflow of a cast or a division through](try-let-an-overflow-through.md) |  | fixed |
+| PROMISE | [A `UNION ALL` of a table and a query that is used twice failed](union-with-a-shared-result-failed.md) |  | fixed |
 | PROMISE | [A `UNION ALL` of a table and a table function failed](union-with-a-table-function-failed.md) | Z11 | fixed |
 | PROMISE | [unregister_table failed in the catalog of a service](unregistering-from-a-catalog-service-failed.md) |  | fixed |
 | PROMISE | [Several valid statements failed with internal errors](valid-statements-failed.md) | D12 | fixed |
@@ -227,15 +232,19 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [A backup left out sound versions whose lost encoding the target had](backup-left-out-sound-versions.md) |  | fixed |
 | LOSS | [A folder that was copied into place was empty after a loss of power](copied-folder-was-not-synced.md) |  | fixed |
 | LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
+| LOSS | [Copy groups were forgotten while their manifest was unread](copy-groups-were-forgotten-beside-an-unread-manifest.md) |  | fixed |
 | LOSS | [A drain gave up the last sound copy if all the others went bad after they were checked](drain-trusts-copies-that-went-bad-after-their-check.md) |  | fixed |
 | LOSS | [Files were collected that a gateway in the midst of a catch-up would have gone back to](files-were-collected-before-a-catch-up-was-whole.md) |  | fixed |
 | LOSS | [After a restore past a lost version, the gap in a model's history stayed if the disks returned only after that version had expired](gap-in-a-history-outlasts-the-return-of-its-disks.md) |  | fixed |
 | LOSS | [A model's history was given up for good while its disks were only mislaid](history-was-given-up-while-disks-were-mislaid.md) | H2 | fixed |
 | LOSS | [A move could end although a holder had found its copy bad since it reported](move-ended-on-stale-reports.md) |  | fixed |
+| LOSS | [A model that was restored alone lost its comment](restored-model-lost-its-comment.md) |  | fixed |
 | LOSS | [A retiring group could take a file and then be deleted](retiring-group-took-a-file.md) |  | fixed |
 | LOSS | [Two disks that ended up in one machine became one copy](two-disks-in-one-machine-became-one-copy.md) |  | fixed |
+| LOSS | [A drain without FORCE cost a copy if the spare machine was full](unforced-drain-cost-a-copy.md) |  | fixed |
 | LOSS | [While a drain waited, writes were confirmed with one copy](waiting-drain-left-new-files-one-copy.md) | B6 | fixed |
 | LOSS | [A whole restore destroyed all dropped tables](whole-restore-destroys-dropped-tables.md) | R1 | fixed |
 | LOSS | [A version that was written while two of three nodes lacked their disks was lost when the disks returned](write-was-lost-when-two-of-three-disks-returned.md) |  | fixed |
@@ -244,10 +253,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A write could lie only on nodes without their disks, if every other node had once replaced a disk too](writes-passed-over-the-one-node-with-its-disk.md) |  | fixed |
 | LOSS | [A write could lie only on nodes without their disks, if one of those disks had held nothing](writes-relied-on-a-node-whose-mislaid-disk-held-nothing.md) |  | fixed |
 | WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
+| CRASH | [A node did not start on a full disk, though its kept files could give way](node-did-not-start-beside-its-kept-files.md) |  | fixed |
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [The drain of all holders of a file asked for a machine that would not help](drain-of-all-holders-asked-for-another-machine.md) |  | fixed |
 | HANG | [An empty copy group held up the drain of two dead nodes](empty-group-held-up-the-drain-of-two-dead-nodes.md) |  | fixed |
 | HANG | [`DRAIN NODE` and `weft drain --no-wait` never removed a gateway](gateway-left-only-when-drained-twice.md) |  | fixed |
+| HANG | [`weft local start` hung beside a full or a draining node](local-start-hung-beside-an-avoided-node.md) |  | fixed |
 | HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
 | HANG | [A dead node could not be drained, nor a dead gateway replaced, while a long job ran](running-job-held-up-the-drain-of-a-dead-node.md) |  | fixed |
@@ -257,13 +268,16 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`CREATE MODEL` reported a lack of machines as the user's mistake](commands-blamed-the-user-for-dead-nodes.md) |  | fixed |
 | PROMISE | [After a rack's outage, all copies stayed in the other rack for good](copies-stayed-in-one-rack.md) | B12 | fixed |
 | PROMISE | [Copies that were out of sight for a moment were written off until a restart](copies-were-forgotten-after-a-blip.md) | B19 | fixed |
+| PROMISE | [One damaged index blocked the other backups](damaged-index-blocked-other-backups.md) |  | fixed |
 | PROMISE | [A drain that lacked a majority of the nodes waited without saying why](drain-without-a-majority-was-silent.md) |  | fixed |
 | PROMISE | [While a gateway is down, dropping an older table frees no space](drop-frees-nothing-while-a-gateway-is-down.md) |  | **open** |
+| PROMISE | [A restore that does not fit, or is cancelled, keeps its room for a day](failed-restore-keeps-disks-full.md) |  | **open** |
 | PROMISE | [A full disk under the sampled rows was a bus error, which failed the job for good](full-disk-under-sampled-rows-was-a-bus-error.md) | I2 | fixed |
 | PROMISE | [Files were collected that a gateway which was taken for down had just been told of](gateway-was-sent-more-than-a-round-knew.md) |  | fixed |
 | PROMISE | [A gateway whose disk was failing was still given rows to write](gateway-with-a-bad-disk-was-given-rows-to-write.md) |  | fixed |
 | PROMISE | [A pin that had lapsed claimed its collected files again, which were then called lost](lapsed-pin-came-back-to-life.md) |  | fixed |
 | PROMISE | [After a long pause of its gateway, a read was told that its data was lost](lapsed-pin-was-reported-as-a-lost-file.md) | H3 | fixed |
+| PROMISE | [An old version's lost encoding or held-out rows failed every backup](lost-encoding-of-an-old-version-failed-backups.md) |  | fixed |
 | PROMISE | [One lost manifest stopped the collection of every file that was older than the leader](lost-manifest-stopped-collection.md) | B16 | fixed |
 | PROMISE | [A lost version whose manifest filled a gap in a history failed every later backup to the same folder](lost-version-that-filled-a-gap-failed-backups.md) |  | fixed |
 | PROMISE | [One large sort filled a node's disk, and stopped everybody's writes](one-sort-filled-a-nodes-disk.md) | G10 | fixed |
@@ -275,6 +289,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`weft status` said that no copies were missing when all of a file's were](status-hid-lost-files.md) | B8 | fixed |
 | PROMISE | [A file that was lost or out of reach, or too few machines for a new one, reached clients as an internal error](store-failures-were-internal-errors.md) |  | fixed |
 | PROMISE | [A gateway that ran, but whose catalog stood still, stopped the deletion of every file in the cluster](stuck-gateway-stopped-all-collection.md) |  | fixed |
+| PROMISE | [Files that could not be fetched starved the repair of last copies](unreachable-files-starved-repair.md) |  | fixed |
+| PROMISE | [Views of `SELECT *` broke when an upgrade added columns](views-of-a-star-broke-on-new-columns.md) |  | fixed |
+| PROMISE | [A write-off passed over dropped tables and old versions](write-off-passed-over-dropped-tables.md) |  | fixed |
 
 ## Models
 
@@ -282,6 +299,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | LOSS | [Replacing a model took away its tagged versions, grants and schedule without a word](replacing-a-model-dropped-its-tags.md) |  | fixed |
 | WRONG | [A class moved after a restore and a refit, and refits passed the limit of classes](a-class-moved-after-a-restore.md) | T4, V12 | fixed |
+| WRONG | [A refit that added a column let a night with wrong labels be published](a-new-column-excused-wrong-labels.md) |  | fixed |
 | WRONG | [A refit left a date or a vector constant, and removed the warning](a-refit-left-constant-inputs-dead.md) | T7 | fixed |
 | WRONG | [A refit before `TRAIN` let a corrupt night be published](a-refit-let-a-corrupt-night-be-published.md) | T1 | fixed |
 | WRONG | [A refit was published though it predicted otherwise](a-refit-published-other-predictions.md) | T2, T8 | fixed |
@@ -324,6 +342,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored version predicted otherwise than its original](restored-version-predicted-otherwise.md) |  | fixed |
+| WRONG | [Rows change sides in a holdout when ids such as `'007'` become numbers](rows-change-sides-when-a-text-loses-its-spelling.md) |  | **open** |
 | WRONG | [Held-out rows changed sides when a column got another type](rows-changed-sides-with-a-type.md) | S1, T5 | fixed |
 | WRONG | [A job's counts left out the rows that a condition held out](rows-held-out-by-a-condition-were-not-counted.md) | T9 | fixed |
 | WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
@@ -518,16 +537,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A backup that had filled its disk blocked all later ones](failed-backup-blocked-later-ones.md) | E27 | fixed |
 | PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
 | PROMISE | [An IN of texts failed once an Iceberg table had a partition of NULL](iceberg-list-failed-beside-the-partition-of-null.md) |  | fixed |
+| PROMISE | [A large write to a sorted Iceberg table refuses a time within the last second of 1969](large-sorted-write-refuses-the-last-second-of-1969.md) |  | **open** |
 | PROMISE | [The name of a later partition kept an old Iceberg version from being read](later-partition-kept-an-old-iceberg-version-from-being-read.md) |  | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
 | PROMISE | [A lost race on an Iceberg table did not say that nothing was changed](lost-race-on-iceberg-was-no-conflict.md) |  | fixed |
+| PROMISE | [An Iceberg snapshot whose writer has miscounted its files can be refused as shortened](miscounted-snapshot-can-pass-for-a-shortened-one.md) |  | **open** |
 | PROMISE | [Sound Parquet files were refused, some as damaged or with a Java error](ordinary-parquet-was-refused.md) |  | fixed |
 | PROMISE | [Replacing an Iceberg table of format 3 was reported as in doubt](replacing-an-iceberg-table-of-format-3-was-in-doubt.md) |  | fixed |
 | PROMISE | [A creation of an Iceberg table that was restarted left its first attempt's files in the folder](restarted-creation-left-files-in-an-iceberg-table.md) |  | fixed |
 | PROMISE | [A rollback to equality deletes whose key had been dropped made an Iceberg table unreadable](rollback-brought-back-deletes-without-their-key.md) |  | fixed |
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [CSV as spreadsheets and Spark save it was refused or got other columns](saved-csv-was-refused.md) |  | fixed |
+| PROMISE | [A sorted table of Parquet refused the early times that only ORC should](sorted-parquet-refused-early-times.md) |  | fixed |
 | PROMISE | [Sound files were refused](sound-files-were-refused.md) | W17 | fixed |
+| PROMISE | [Sound Iceberg tables were refused as shortened](sound-iceberg-tables-were-called-shortened.md) |  | fixed |
 | PROMISE | [A load refused the CSV that an unload had written from a table of the same columns](table-refused-its-own-header.md) |  | fixed |
 | PROMISE | [An `INSERT` of a low decimal into truncated partitions had an unknown outcome](truncated-decimal-failed-its-commit.md) |  | fixed |
 | PROMISE | [A commit to an attached Iceberg catalog whose answer was lost was called a failure](unanswered-commit-was-called-a-failure.md) |  | fixed |
@@ -570,12 +593,14 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A clone from an earlier release showed hidden inputs once its original was dropped](old-clone-outlived-the-date-of-its-inputs.md) |  | fixed |
 | HOLE | [Renaming a schema to a name with a capital let another user take all its tables](renamed-schema-could-be-taken-over.md) | G1 | fixed |
 | HOLE | [A restore kept the users and grants that the cluster had before](restore-kept-the-clusters-own-users.md) | E21 | fixed |
+| HOLE | [A grant on a restored copy opened the models of its original](restored-copy-passed-for-its-original.md) |  | fixed |
 | HOLE | [A restored view or model ran as a later user of its owner's name](restored-view-ran-as-a-later-user.md) | V6 | fixed |
 | HOLE | [After a REVOKE, a model's owner could list its batches again by dropping his own view](revoked-owner-listed-batches-by-dropping-a-view.md) |  | fixed |
 | HOLE | [After a REVOKE, a model's owner could read its keys and inputs again by changing his own view](revoked-owner-read-keys-by-dropping-a-view.md) |  | fixed |
 | HOLE | [A revoked owner read his model's keys in an old transaction, once he had replaced the model](revoked-owner-read-keys-in-an-old-transaction.md) |  | fixed |
 | HOLE | [A revoked owner can see his model's inputs and keys again by training it on other rows](revoked-owner-reads-keys-after-one-more-run.md) |  | fixed |
 | HOLE | [A link that was swapped in while a node made a folder could get an empty folder made outside the catalog](swapped-link-gets-an-empty-folder.md) |  | fixed |
+| HOLE | [A table that was undropped after a whole restore did not guard its models](table-undropped-after-a-restore-guards-no-model.md) |  | fixed |
 | HOLE | [An open transaction kept rights that had been revoked](transaction-kept-revoked-rights.md) |  | fixed |
 | HOLE | [Whoever sent the id of another user's transaction had that user's rights in Weft's own listings](transaction-lent-its-users-rights.md) |  | fixed |
 | HOLE | [Without a majority, a password that had been changed could still see and kill its user's queries](unchecked-password-could-kill-queries.md) |  | fixed |
@@ -588,6 +613,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The audit log lost the events that it was writing if memory ran out just then](audit-writer-lost-what-it-had-taken.md) |  | fixed |
 | PROMISE | [`weft sql -f` ran nothing, and exited with 0, if a script's lines ended in a carriage return and the first was a comment](carriage-return-did-not-end-a-comment.md) | J5 | fixed |
 | PROMISE | [After the secret was changed, an attached catalog failed without saying why](catalog-under-another-secret-did-not-say-why.md) |  | fixed |
+| PROMISE | [A clone closed to its owner when the table under its view was replaced](clone-closed-to-its-owner.md) |  | fixed |
 | PROMISE | [A comment on a view, or an undone drop, took readers' rights to a model for good](comment-took-readers-rights-to-a-model.md) | V8 | fixed |
 | PROMISE | [A write that was cancelled after its commit was recorded as failed](committed-write-was-recorded-as-failed.md) | A6 | fixed |
 | PROMISE | [The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them](console-forgot-its-settings.md) | J5 | fixed |
@@ -651,6 +677,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [One node whose syncs are slow, but take under 30 s, holds up every commit of a job](one-slow-disk-holds-up-every-commit.md) |  | fixed |
 | PROMISE | [A job failed when other queries' spills, or stored files, had filled a disk](others-spills-failed-a-job.md) |  | fixed |
 | PROMISE | [A pause of the leader made a stopped job end without publishing its result](paused-leader-withheld-a-stopped-job.md) |  | fixed |
+| PROMISE | [A model that was restored on one machine could not be cloned once there were two](repaired-version-could-not-be-cloned.md) |  | fixed |
 | PROMISE | [A schedule ran twice when the clocks went back, and not at all when they went forward](schedule-ran-twice-when-the-clocks-went-back.md) | C18 | fixed |
 | PROMISE | [A schedule with a field for the second lost most of its days](schedule-with-seconds-lost-its-days.md) |  | fixed |
 | PROMISE | [`dedicated = true` in the shared `node.conf` took over half of every worker's training memory](shared-settings-halved-workers-memory.md) | H6 | fixed |
@@ -706,6 +733,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A node went on after its heap had been full, if that had not yet grown to its limit](heap-that-was-full-below-its-limit-went-unnoticed.md) |  | fixed |
 | PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |
 | PROMISE | [A file of Parquet was refused because one of its lists was long, and one of its texts](long-list-beside-a-long-text-was-refused.md) |  | fixed |
+| PROMISE | [A long row pattern failed as if its node had](long-row-pattern-blamed-a-node.md) |  | fixed |
 | PROMISE | [Picking one row from an Iceberg table of ORC can fail for memory](lookup-of-a-wide-row-of-orc-fails.md) |  | **open** |
 | PROMISE | [One idle statement could hold all the memory for long statements, and keep even `admin` out](one-user-held-the-memory-for-long-statements.md) | G17 | fixed |
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
