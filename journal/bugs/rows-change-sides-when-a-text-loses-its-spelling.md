@@ -15,3 +15,5 @@
 **Fix.** None. The scan that fits a model could note which types would give its texts back, and a job refuse any other. Refusing all would also stop the sources whose rows do keep their sides.
 
 **Cost.** None.
+
+**Until it is fixed.** Keep the type of such a column, or create the model again.
