@@ -371,3 +371,20 @@ These were seen, and are left:
 - A commit came 17.4 s after a worker's kill, where the target is 15. This was not traced either.
 - In seed 810801, 543 statements, nearly all of visitors, gave up after their driver had retried for two minutes, and the first fault came after six. The visitors share one address and send wrong passwords faster than a starved gateway hashes them, so we take it for [the open bug](bugs/guesser-at-a-users-address-turns-her-away.md).
 - No run drew a wiped disk, a drain, flipped files or `sick-reads`.
+
+## Three independent tests of 377fade0, and eight of its fixes
+
+Tests of the core, the clients and the operator's tools found 19 new bugs, of which three lost data. The core's five checked runs had the seeds 9100101, 9100202, 9100303, 9100404 and 9100505, with 92 faults and 52,641 statements, at a load of 85 to 165.
+Those runs lost nothing confirmed and gave no wrong answer. Two broke `ERRORS_EXPLAINED`, when a node got SIGTERM. Their records could not judge about a hundred of the promises.
+
+Each group of fixes was then tried for about half an hour by someone who had not written it. **Every one of these eight tests found something,** and the mends for those finds have had no such test.
+
+| Changed test | Verdict of someone who had not changed it |
+|---|---|
+| `UpgradeTest`, `RestoreRulesTest`, `HistoryKeeperTest`, `StuckWorkTest`, `CatalogRecoveryTest`, `ResumedGatewayTest`, `RegroupingTest`, `StoreNodeTest`, `BadDayTest` | As strict |
+| `ReferencesTest`, `RestoresTest`, `HistoryRules`, `ExchangeTest` | Stricter |
+| `ContentAgeTest` | Weaker, and repaired: it had lost its assertion on a restored clone |
+| `OtherPeoplesFilesTest`, `StoreFaultsTest` | Weaker, and repaired: a final drop could hide files, and a warning skipped the check of the new backup |
+| `IcebergFiltersTest` | It no longer read Trino's own files with early times. `SortedWritesTest` does |
+| The store's simulation | All its drains had become forced. It has unforced ones again |
+| The jobs' `Referee` | Looser in two places that the fixes need. It had also lost its limit on added-up declines, which is back |

@@ -310,6 +310,10 @@ All its fingerprints were equal, and none of 14,437 checked answers was wrong. G
 The disks grew by 20 MB a minute, of which appends explain 3. [The balancer had chased the job's files](bugs/balancer-chased-a-jobs-files.md), which is fixed. No whole night has run since.
 It will probably still fail there, since the moves that follow a wiped disk also leave copies that are kept for a day.
 
+**A sixth night kept its disks within the limit, and failed on memory.** [It ran](runs/20270109T104754-night-377fade.json) on 377fade0 with the same seed, on four cores of a busy machine. Its bits equalled the quiet run's, and none of 14,437 checked answers was wrong.
+Gateway 0 grew by 2,361 kB a minute, from 241 to 273 threads, and from 335 to 380 open files. Gateway 2 grew by 790 kB a minute.
+Samples show that threads rise and fall with a gateway's role, as leader or as a job's driver. Compiled code grew by 450 to 750 kB a minute, and classes grew too. That does not explain all of it, and nothing is fixed.
+
 ## What the fixes cost
 
 ad0d0f4c and a77b0936 ran in turn, three times each, on eight cores of an otherwise idle AMD EPYC. Both benchmarks were shorter than their defaults, and `desk` had a smaller table.

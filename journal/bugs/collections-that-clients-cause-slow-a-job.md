@@ -18,3 +18,5 @@ Nor does it hold back the first two seconds of a planning, in which such a const
 **Fix.** None has been tried. The quota could read the collectors' own times, and charge them to the user whose statement the heap's guard then stops.
 
 **Cost.** None.
+
+**For users.** A client who keeps sending statements that fill a node's heap can slow a job many times over, though each of them fails by itself and nothing is lost. Use dedicated gateways, against statements that do it while they are planned, and find the sender in `system.runtime.queries`.

@@ -22,3 +22,5 @@
 A fix needs a second credential, such as a client's certificate or a token from an earlier sign-in, and so a change to every client.
 
 **Cost.** None.
+
+**For users.** While someone floods a gateway with wrong passwords, for her or for many other users, from a user's own address, as behind one load balancer, her new connections may get HTTP 503. Open connections are not affected, nor are other addresses unless the flood comes from dozens of them; limit the rate of connections at the balancer.

@@ -16,3 +16,5 @@ By reading, [the goal of a catch-up that was undone](new-leader-made-gateways-fo
 **Fix.** None was tried. To drop those conditions would let an operator who only meant to move lose confirmed changes without being told. It needs a refusal that names the loss, and a way to accept it.
 
 **Cost.** None.
+
+**For users.** If most gateways have new addresses, and most have also lost their disks or no log has every confirmed change, `weft recover` refuses and says only that the old addresses do not answer. Start them at their old addresses, recover there and then move them; if those are gone, restore a backup into a new cluster.

@@ -15,3 +15,5 @@
 **Fix.** None was tried. To let every loader finish would bring back statements that cannot be stopped. Those that wait should load the entry themselves, but Trino asks its caches in about thirty places, in three ways.
 
 **Cost.** None.
+
+**For users.** A query can fail with "The query has ended" if another, which needs the same compiled expression or type at that moment, is cancelled and takes over 300 ms more to build it. Run it again.
