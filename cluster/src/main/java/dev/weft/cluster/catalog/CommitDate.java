@@ -18,13 +18,15 @@ public record CommitDate(String requestId) {
     /** Whether an encoded transaction records its date. */
     public boolean isWantedIn(byte[] transaction) {
         String text = new String(transaction, UTF_8);
-        return text.contains(standIn().toString()) || text.contains(millisOf(standIn()));
+        Instant standIn = standIn();
+        return text.contains(standIn.toString()) || text.contains(millisOf(standIn));
     }
 
     public byte[] fillIn(byte[] transaction, Instant date) {
+        Instant standIn = standIn();
         return new String(transaction, UTF_8)
-                .replace(standIn().toString(), date.toString())
-                .replace(millisOf(standIn()), millisOf(date))
+                .replace(standIn.toString(), date.toString())
+                .replace(millisOf(standIn), millisOf(date))
                 .getBytes(UTF_8);
     }
 

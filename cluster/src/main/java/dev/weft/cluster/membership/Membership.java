@@ -110,7 +110,7 @@ public interface Membership {
     void removeIf(String id, Predicate<Snapshot> condition);
 
     /**
-     * On a gateway, what a running node must wait for, so that its absence or its drain does not stop the catalog.
+     * On a gateway, what a running node must wait for, so that its absence does not stop the catalog.
      *
      * @param isUp tells by their ids which nodes to count on, unless they leave too or cannot write
      */

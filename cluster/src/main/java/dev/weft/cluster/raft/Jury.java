@@ -61,11 +61,11 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
 
     /** The jury that follows this one, once this one has been heard. Sick members, and then dead ones, sit only where others are too few. */
     Jury next(List<Member> members, List<Member> alive, Predicate<Member> isWell) {
-        Predicate<Member> isSeated = one -> seats.contains(Juror.of(one));
-        List<Member> well = alive.stream().filter(isWell.or(Member::gateway)).toList();
         if (!outgoing.isEmpty()) {
             return new Jury(seats, Set.of());
         }
+        Predicate<Member> isSeated = one -> seats.contains(Juror.of(one));
+        List<Member> well = alive.stream().filter(isWell.or(Member::gateway)).toList();
         Set<Juror> wanted = Stream.of(
                         Panel.choose(well, isSeated),
                         well,

@@ -6,7 +6,7 @@ import java.util.UUID;
 /**
  * The identity of a table, a view or an attached catalog.
  *
- * @param lineage stays the same when it is renamed, replaced, dropped and brought back, or restored
+ * @param lineage stays the same when it is renamed, replaced, dropped and brought back, or restored with its whole cluster
  * @param edition changes when it is replaced, and only then
  */
 public record SourceId(String lineage, String edition) {

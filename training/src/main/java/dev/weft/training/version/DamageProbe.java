@@ -24,7 +24,7 @@ public final class DamageProbe {
     /** Like {@link #whatIsLost}, but what is out of reach counts as whole. */
     public static Optional<String> whatIsKnownLost(Version version, Store store) {
         try {
-            return probe(version, store, false);
+            return whatIsLost(version, store);
         } catch (ClusterException _) {
             return Optional.empty();
         }

@@ -34,10 +34,10 @@ public final class SharedMounts {
     public void require(Path file) {
         List<Member> others = others();
         CompletionService<Optional<Boolean>> answers = new ExecutorCompletionService<>(Thread::startVirtualThread);
-        int asked = others.stream()
-                .map(other -> answers.submit(() -> ask(other, file)))
-                .toList()
-                .size();
+        for (Member other : others) {
+            var _ = answers.submit(() -> ask(other, file));
+        }
+        int asked = others.size();
         int seeing = 1;
         int blind = 0;
         for (int waiting = asked; waiting > 0 && seeing <= blind + waiting; waiting--) {

@@ -38,9 +38,7 @@ public final class ChanceMends {
     public static Object listLateralCondition(MethodHandle original, Object visitor, PlanNode node, Void context)
             throws Throwable {
         if (node instanceof CorrelatedJoinNode join) {
-            PrivateField.<Consumer<Object>>of(visitor.getClass(), "consumer")
-                    .get(visitor)
-                    .accept(join.getFilter());
+            PrivateField.<Consumer<Object>>read(visitor, "consumer").accept(join.getFilter());
         }
         return original.invoke(visitor, node, null);
     }

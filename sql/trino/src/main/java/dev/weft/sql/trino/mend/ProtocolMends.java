@@ -81,10 +81,7 @@ public final class ProtocolMends {
         if (ParameterExtractor.extractParameters(prepare.getStatement()).isEmpty()) {
             return (ListenableFuture<?>) original.invoke(task, prepare, query, parameters, warnings);
         }
-        query.addPreparedStatement(
-                prepare.getName().getValue(),
-                preparedIn(PrivateField.<String>of(QueryStateMachine.class, "query")
-                        .get(query)));
+        query.addPreparedStatement(prepare.getName().getValue(), preparedIn(PrivateField.read(query, "query")));
         return Futures.immediateVoidFuture();
     }
 

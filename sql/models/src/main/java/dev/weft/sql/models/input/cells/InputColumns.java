@@ -82,9 +82,10 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
         List<Cells> ofAnySize = new ArrayList<>();
         long bound = 0;
         for (Cells column : columns) {
-            if (column instanceof BlockCells cells && cells.heapBytesBound() > 0) {
-                ofAnySize.add(cells);
-                bound += cells.heapBytesBound();
+            long bytes = column instanceof BlockCells cells ? cells.heapBytesBound() : 0;
+            if (bytes > 0) {
+                ofAnySize.add(column);
+                bound += bytes;
             }
         }
         if (!EncodingMemory.fits(bound)) {
