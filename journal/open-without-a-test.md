@@ -4,10 +4,6 @@ Each of these still needs a test that is expected to fail, and then gets its fil
 
 | Bug | Found by | What is known | Until it is fixed |
 |---|---|---|---|
-| One nearly full disk fails every large write | The outside check of 377fade0 (Y5) | With 260 MB free on one worker of four, each large `CREATE TABLE AS` failed, and `weft status` called the disk well. A draft fails at the reserve and is deleted, so the monitor finds room again | Free some room, or drain the node |
-| A lost terminal, or one broken connection, cancels a backup | An independent test of the operator's tools | `JobFollower` cancels the job in a shutdown hook, and whenever its connection is closed | Run backups under `nohup` |
-| A model that was restored on one machine cannot be refitted, widened or promoted on two | The same test | [Cloning it is fixed](bugs/repaired-version-could-not-be-cloned.md). The other three were not tried again | Restore it again on two machines |
-| Views of `*` with `DISTINCT`, most set operations, `GROUP BY AUTO`, or a number in `GROUP BY` or `ORDER BY` go stale when a column is added | The outside check of 377fade0 (R2) | [Plainer views are fixed](bugs/views-of-a-star-broke-on-new-columns.md) | Replace the view |
 | Without a majority, writes can take over 55 s to fail, and listings over 40 s | [The checks of the promises](promise-checks.md) (N56, N57) | 40 s are promised. Not traced | |
 | A gateway's memory grows through a night | [The long nights](testing.md#a-long-night) (N38, N39) | No night has passed | |
 | `weft local start` once hung for minutes beside a running node that was away | An independent test of the catalog's fixes | It may be [the bug that was fixed afterwards](bugs/local-start-hung-beside-an-avoided-node.md) | |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 701, 667 are fixed and 34 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 704, 667 are fixed and 37 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -213,6 +213,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A gateway whose clock was behind refused reads of recent moments](slow-gateway-takes-the-past-for-the-future.md) |  | fixed |
 | PROMISE | [A small `INSERT` into a table without a layout can write a file on each node](small-insert-writes-a-file-on-each-node.md) | M6 | **open** |
 | PROMISE | [A few unusual statements get an internal error](some-statements-get-an-internal-error.md) |  | **open** |
+| PROMISE | [Some views of `*` go stale when a column is added](some-views-of-a-star-go-stale.md) |  | **open** |
 | PROMISE | [A worker merged nothing until a query had reached it](started-workers-merged-nothing.md) | Y8 | fixed |
 | PROMISE | [A query that is stopped while it fills a shared cache fails those that wait for the same entry](stopped-loader-fails-those-that-wait-for-it.md) |  | **open** |
 | PROMISE | [A node that was stopped failed others' statements with an internal error](stopping-node-gave-an-internal-error.md) |  | fixed |
@@ -279,7 +280,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [After a long pause of its gateway, a read was told that its data was lost](lapsed-pin-was-reported-as-a-lost-file.md) | H3 | fixed |
 | PROMISE | [An old version's lost encoding or held-out rows failed every backup](lost-encoding-of-an-old-version-failed-backups.md) |  | fixed |
 | PROMISE | [One lost manifest stopped the collection of every file that was older than the leader](lost-manifest-stopped-collection.md) | B16 | fixed |
+| PROMISE | [A lost terminal, or one broken connection, cancels a backup](lost-terminal-cancels-a-backup.md) |  | **open** |
 | PROMISE | [A lost version whose manifest filled a gap in a history failed every later backup to the same folder](lost-version-that-filled-a-gap-failed-backups.md) |  | fixed |
+| PROMISE | [One nearly full disk fails every large write](nearly-full-disk-fails-large-writes.md) |  | **open** |
 | PROMISE | [One large sort filled a node's disk, and stopped everybody's writes](one-sort-filled-a-nodes-disk.md) | G10 | fixed |
 | PROMISE | [An outage of the catalog could fail an `INSERT` as an internal error](outage-under-the-store-was-an-internal-error.md) |  | fixed |
 | PROMISE | [The wait for a third copy began again whenever every gateway restarted](restarts-put-off-the-third-copy.md) |  | fixed |

@@ -14,3 +14,5 @@
 **Fix.** A clone records at least two copies, and the gate counts that they are there.
 
 **Cost.** None.
+
+An independent test of the operator's tools had found that 377fade0 could not refit, widen or promote such a model. Its reproduction now holds.

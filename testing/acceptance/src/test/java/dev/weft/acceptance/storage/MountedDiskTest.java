@@ -8,6 +8,7 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.PortRange;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ final class MountedDiskTest {
             SELECT a * 1000 + b AS id, sha512(to_big_endian_64(a * 1000 + b)) AS noise
             FROM UNNEST(sequence(1, 1000)) x(a), UNNEST(sequence(1, 1000)) y(b)""";
 
-    private final PortRange ports = PortRange.claim(1);
+    private final PortRange ports = PortRange.claim(4);
     private final List<Process> namespace = new ArrayList<>();
     private boolean hasOwnUsers;
     private Path dir;
@@ -49,8 +50,7 @@ final class MountedDiskTest {
 
     @Test
     void keptFilesGiveWayAndTheNodeStartsOnlyWhileADiskIsMounted() throws IOException {
-        assumeTrue(succeeds("unshare -rm mount -t tmpfs none \"$0\""), "This machine lets no test mount a disk");
-        makeANamespace("-rm");
+        makeAUsersNamespace();
         mountAnEmptyDisk();
         start().orThrow();
         try (Sql sql = connect()) {
@@ -87,8 +87,7 @@ final class MountedDiskTest {
 
     @Test
     void keptFilesGiveWayToANodeThatStartsOnAFullDisk() throws IOException {
-        assumeTrue(succeeds("unshare -rm mount -t tmpfs none \"$0\""), "This machine lets no test mount a disk");
-        makeANamespace("-rm");
+        makeAUsersNamespace();
         mountAnEmptyDisk();
         start().orThrow();
         try (Sql sql = connect()) {
@@ -104,6 +103,26 @@ final class MountedDiskTest {
         start().orThrow();
         try (Sql sql = connect()) {
             assertThat(sql.column("SHOW TABLES")).isEmpty();
+        }
+    }
+
+    /** Two megabytes above its reserve is where a disk that Weft has filled comes to rest. */
+    @Test
+    @KnownBug(value = "nearly-full-disk-fails-large-writes", failsWith = "The disk of machine")
+    void aLargeWriteAvoidsANearlyFullDisk() throws IOException {
+        makeAUsersNamespace();
+        shell("mkdir \"$0/node-3\"; mount -t tmpfs -o size=1g none \"$0/node-3\"");
+        local("start", "--nodes=4", "--memory=1800M", "--port=" + ports.first()).orThrow();
+        try (Sql sql = connect()) {
+            sql.execute("CREATE TABLE source WITH (partitioned_by = ARRAY['part']) AS SELECT *, id % 12 AS part FROM ("
+                    + ROWS + ")");
+            shell(
+                    "fallocate -l $(($(df -k --output=avail \"$0/node-3\" | tail -1) - 258 * 1024))K \"$0/node-3/filler\"");
+
+            for (int attempt = 0; attempt < 3; attempt++) {
+                sql.execute("CREATE OR REPLACE TABLE copy AS SELECT * FROM source");
+            }
+            assertThat(sql.longValue("SELECT count(*) FROM copy")).isEqualTo(1_000_000);
         }
     }
 
@@ -130,6 +149,11 @@ final class MountedDiskTest {
         return Command.run("sh", "-c", "command -v nsenter && " + script, disk.toString())
                         .exitCode()
                 == 0;
+    }
+
+    private void makeAUsersNamespace() throws IOException {
+        assumeTrue(succeeds("unshare -rm mount -t tmpfs none \"$0\""), "This machine lets no test mount a disk");
+        makeANamespace("-rm");
     }
 
     /** Its shell ends with its input, and so with this process. */

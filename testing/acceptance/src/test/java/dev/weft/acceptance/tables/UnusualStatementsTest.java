@@ -48,4 +48,16 @@ final class UnusualStatementsTest {
     void equalNumbersDoNotVaryHoweverLarge() {
         assertThat(client.run("SELECT stddev(x) FROM huge").rows()).isEqualTo("[[0.0]]");
     }
+
+    @Test
+    @KnownBug(value = "some-views-of-a-star-go-stale", failsWith = "is stale")
+    void aViewOfDistinctRowsOutlastsANewColumn() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("distinct_star")) {
+            sql.execute("CREATE TABLE t AS SELECT * FROM (VALUES 1, 1, 2) t(x)");
+            sql.execute("CREATE VIEW v AS SELECT DISTINCT * FROM t");
+            sql.execute("ALTER TABLE t ADD COLUMN y integer");
+
+            assertThat(sql.longValue("SELECT count(*) FROM v")).isEqualTo(2);
+        }
+    }
 }
