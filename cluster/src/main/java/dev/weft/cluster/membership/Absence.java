@@ -20,6 +20,11 @@ public record Absence(String node, Optional<String> leavingBoot, Duration length
         return snapshot.scan(PREFIX, Absence.class);
     }
 
+    /** Whether one node may go is decided by this, since verdicts learn of an absence a moment after it is confirmed. */
+    public static boolean isAnnounced(Snapshot snapshot, String node) {
+        return snapshot.get(PREFIX + node, Absence.class).isPresent();
+    }
+
     /** Records the absence in place of any other of that node. Its time runs from now. */
     public void announce(Catalog catalog) {
         catalog.update(

@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Members from the catalog, and their health from a {@link Liveness}. */
 public final class CatalogMembership implements Membership {
@@ -80,11 +79,13 @@ public final class CatalogMembership implements Membership {
 
     @Override
     public Optional<String> catalogWaitsFor(Member leaver, Predicate<String> isUp) {
-        Set<Address> staying = Member.allIn(catalog.latest()).stream()
+        Snapshot latest = catalog.latest();
+        Set<Address> staying = Member.allIn(latest).stream()
                 .filter(other -> !other.id().equals(leaver.id())
                         && other.state() == Member.State.ACTIVE
                         && isUp.test(other.id()))
-                .filter(other -> Stream.of(Ailment.AWAY, Ailment.DISK_FAILING).noneMatch(verdict(other.id())::has))
+                .filter(other -> !Absence.isAnnounced(latest, other.id())
+                        && !verdict(other.id()).has(Ailment.DISK_FAILING))
                 .map(Member::address)
                 .collect(toUnmodifiableSet());
         return catalog.leaverWaitsFor(leaver.address(), staying);

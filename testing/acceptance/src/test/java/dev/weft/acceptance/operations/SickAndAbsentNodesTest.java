@@ -74,6 +74,26 @@ final class SickAndAbsentNodesTest {
         assertThat(sql.column("SELECT health FROM system.nodes")).doesNotContain("away");
     }
 
+    /** The judge of health hears of an absence only at its next look, which most of these rounds come before. */
+    @Test
+    void anAbsenceCountsAgainstOtherLeaversAsSoonAsItIsConfirmed() {
+        String first = CLUSTER.server((leader.index() + 1) % 3).getAuthority();
+        String second = CLUSTER.server((leader.index() + 2) % 3).getAuthority();
+        sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(first));
+        try {
+            for (int round = 0; round < 10; round++) {
+                sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(second));
+                List<Object> waitsFor =
+                        sql.column("SELECT stop_waits_for FROM system.nodes WHERE address = '%s'".formatted(first));
+                sql.run("ANNOUNCE NODE '%s' BACK".formatted(second));
+
+                assertThat(waitsFor).containsExactly("another gateway to be back");
+            }
+        } finally {
+            sql.run("ANNOUNCE NODE '%s' BACK".formatted(first));
+        }
+    }
+
     @Test
     void badAnnouncementsAreRefused() {
         for (String length : List.of("soon", "0s", "-1m", "2d", "99999999999999999999d", "")) {

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.membership.Absence;
@@ -95,12 +96,9 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
         StoreStatus status = status();
         Map<String, StoreStatus.Node> disks =
                 status.nodes().stream().collect(toMap(StoreStatus.Node::id, disk -> disk));
-        List<String> away =
-                Absence.allIn(scope.snapshot()).stream().map(Absence::node).toList();
         return Member.allIn(scope.snapshot()).stream()
                 .sorted(comparing(member -> member.address().toString()))
-                .map(member ->
-                        row(member, away.contains(member.id()), Optional.ofNullable(disks.get(member.id())), status))
+                .map(member -> row(member, scope.snapshot(), Optional.ofNullable(disks.get(member.id())), status))
                 .toList();
     }
 
@@ -123,8 +121,9 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
         }
     }
 
-    private List<Object> row(Member member, boolean away, Optional<StoreStatus.Node> disk, StoreStatus status) {
+    private List<Object> row(Member member, Snapshot snapshot, Optional<StoreStatus.Node> disk, StoreStatus status) {
         // The judge hears of an announcement a moment after the statement that made it has ended.
+        boolean away = Absence.isAnnounced(snapshot, member.id());
         Verdict judged = membership.verdict(member.id());
         Verdict verdict = away ? judged.with(Ailment.AWAY) : judged.without(Ailment.AWAY);
         return Arrays.asList(
@@ -149,7 +148,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 disk.map(StoreStatus.Node::keptBytes).orElse(null),
                 verdict.standing().name().toLowerCase(Locale.ROOT),
                 away && membership.isAlive(member.id())
-                        ? stopWaitsFor(member, status).orElse(null)
+                        ? stopWaitsFor(member, snapshot, status).orElse(null)
                         : null,
                 membership
                         .lastReport(member.id())
@@ -158,10 +157,9 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
     }
 
     /** What must happen before stopping a node costs nothing. */
-    private Optional<String> stopWaitsFor(Member leaver, StoreStatus status) {
-        Predicate<String> standsIn = id -> !id.equals(leaver.id())
-                && isServing.test(id)
-                && !membership.verdict(id).has(Ailment.AWAY);
+    private Optional<String> stopWaitsFor(Member leaver, Snapshot snapshot, StoreStatus status) {
+        Predicate<String> standsIn =
+                id -> !id.equals(leaver.id()) && isServing.test(id) && !Absence.isAnnounced(snapshot, id);
         Optional<String> catalogWaitsFor = membership.catalogWaitsFor(leaver, isServing);
         if (catalogWaitsFor.isPresent()) {
             return catalogWaitsFor;
