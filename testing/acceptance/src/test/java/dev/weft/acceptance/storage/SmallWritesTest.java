@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Small writes leave few files. */
@@ -28,7 +27,6 @@ final class SmallWritesTest {
     }
 
     @Test
-    @KnownBug(value = "small-insert-writes-a-file-on-each-node", failsWith = "the files of one small insert")
     void aSmallInsertIntoATableWithoutALayoutWritesOneFile() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("small_writes")) {
             sql.execute("CREATE TABLE totals (k bigint, n bigint)");
@@ -37,6 +35,9 @@ final class SmallWritesTest {
             assertThat(sql.longValue("SELECT count(*) FROM \"totals$files\""))
                     .as("the files of one small insert")
                     .isOne();
+            assertThat(sql.rows("TABLE totals"))
+                    .containsExactlyInAnyOrderElementsOf(
+                            sql.rows("SELECT orderkey % 1000, count(*) FROM tpch.tiny.lineitem GROUP BY 1"));
         }
     }
 }

@@ -1,6 +1,8 @@
 package dev.weft.sql.tables.connector.merge;
 
+import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
+import dev.weft.store.FileRef;
 import java.util.List;
 
 /**
@@ -22,5 +24,22 @@ record MergeStep(List<UnfinishedFile> inputs, boolean deals) {
 
     long rows() {
         return inputs.stream().mapToLong(UnfinishedFile::rows).sum();
+    }
+
+    List<FileRef> files() {
+        return inputs.stream().map(UnfinishedFile::ref).toList();
+    }
+
+    /** The average size in memory of a row of the file that has the widest. */
+    long rowBytes() {
+        return inputs.stream().mapToLong(UnfinishedFile::rowBytes).max().orElseThrow();
+    }
+
+    /** Returns what was written for this step, provided that it has all the rows. */
+    FileChanges checked(FileChanges written) {
+        if (written.added().stream().mapToLong(entry -> entry.tree().rows()).sum() != rows()) {
+            throw new IllegalStateException("A merge must keep every row");
+        }
+        return written;
     }
 }

@@ -84,15 +84,9 @@ final class MergeWorkers implements AutoCloseable {
 
     /** Returns once the step's files are stored, or its node has failed. */
     FileChanges run(SchemaTableName name, Relation.Table table, Lease lease, MergeStep step) {
-        List<FileRef> files = step.inputs().stream().map(UnfinishedFile::ref).toList();
-        long rowBytes =
-                step.inputs().stream().mapToLong(UnfinishedFile::rowBytes).max().orElseThrow();
-        var order = new Order(name.getSchemaName(), name.getTableName(), table, lease, files, rowBytes, step.origin());
-        FileChanges written = send(order, workerFor(files.getLast()));
-        if (written.added().stream().mapToLong(entry -> entry.tree().rows()).sum() != step.rows()) {
-            throw new IllegalStateException("A merge must keep every row");
-        }
-        return written;
+        var order = new Order(
+                name.getSchemaName(), name.getTableName(), table, lease, step.files(), step.rowBytes(), step.origin());
+        return step.checked(send(order, workerFor(order.files().getLast())));
     }
 
     private FileChanges send(Order order, Member worker) {

@@ -19,6 +19,7 @@ import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
 import dev.weft.sql.tables.connector.merge.RunningChanges;
+import dev.weft.sql.tables.connector.merge.SmallInserts;
 import dev.weft.sql.tables.connector.merge.TableMerger;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
@@ -57,6 +58,7 @@ public final class WeftMetadata extends DefiningMetadata {
             new WeftColumn(DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.type());
 
     private final TableMerger merger;
+    private final SmallInserts smallInserts;
     private final RunningChanges runningChanges;
 
     public WeftMetadata(
@@ -66,9 +68,11 @@ public final class WeftMetadata extends DefiningMetadata {
             ManifestTree manifestTree,
             TableCommitter committer,
             TableMerger merger,
+            SmallInserts smallInserts,
             RunningChanges runningChanges) {
         super(scope, nameResolver, definitions, manifestTree, committer);
         this.merger = merger;
+        this.smallInserts = smallInserts;
         this.runningChanges = runningChanges;
     }
 
@@ -152,7 +156,7 @@ public final class WeftMetadata extends DefiningMetadata {
                 write.table(),
                 TableOperation.INSERT,
                 write.lease(),
-                Fragments.decode(fragments),
+                smallInserts.joined(write, Fragments.decode(fragments)),
                 _ -> false);
         return Optional.empty();
     }

@@ -50,9 +50,6 @@ final class TableSink implements ConnectorPageSink {
     /** A table's small files gather on one copy group until the table has grown by this much. */
     private static final long SMALL_TABLE_BYTES = 64 << 20;
 
-    /** New rows are dealt into buckets if they take more memory than this. */
-    private static final long LOOSE_BYTES_MAX = 8 << 20;
-
     private final WriteHandle write;
     private final Store store;
     private final Executor executor;
@@ -117,7 +114,7 @@ final class TableSink implements ConnectorPageSink {
         if (newRows.kind() != FileOrigin.Kind.DEALT) {
             page.compact();
             heldBytes += Math.max(page.getSizeInBytes(), page.getRetainedSizeInBytes());
-            if (heldBytes <= LOOSE_BYTES_MAX) {
+            if (heldBytes <= WriterRouting.FEW_BYTES) {
                 return NOT_BLOCKED;
             }
             newRows = newRows.as(FileOrigin.Kind.DEALT);

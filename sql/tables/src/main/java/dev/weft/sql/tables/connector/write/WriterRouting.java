@@ -30,7 +30,10 @@ public record WriterRouting(
         implements ConnectorPartitioningHandle {
     public static final WriterRouting BY_FILE = new WriterRouting(true, 0, List.of(), 1, false);
 
-    private static final int FEW_ROWS = 20_000;
+    /** An insert of up to so many rows, and so many bytes in memory, makes one file for each partition. */
+    public static final int FEW_ROWS = 20_000;
+
+    public static final long FEW_BYTES = 8 << 20;
 
     public static Optional<ConnectorTableLayout> layout(TableDefinition definition, boolean appending) {
         List<String> fields = definition.layoutFields();
