@@ -93,6 +93,9 @@ final class ModelContentsTest {
             narrowed       | true  | false | NARROW
             made_anew      | true  | false | DROP VIEW #.v; NARROW; GRANT SELECT ON #.v TO ann, eve
             renamed_back   | true  | true  | ALTER SCHEMA # RENAME TO aside; ALTER SCHEMA aside RENAME TO #
+            view_left      | true  | false | DROP TABLE #.t
+            closed_left    | false | false | REVOKE SELECT ON #.v FROM ann, eve; DROP TABLE #.t
+            moved_away     | false | false | ALTER TABLE #.t RENAME TO hidden
             undropped      | true  | true  | DROP TABLE #.t; UNDROP TABLE #.t
             cloned         | true  | false | NARROW; ann: CREATE MODEL twin CLONE of_#; ann: CREATE OR REPLACE MODEL of_# CLONE twin; ann: TRAIN MODEL of_# FOR 1 ITERATION
             past_renamed   | true  | true  | REFIT; ALTER VIEW #.v RENAME TO w

@@ -83,10 +83,16 @@ final class SourceRights {
             readings.removeIf(reading -> reading.table().isPresent());
             return Optional.of(readings);
         } catch (TrinoException e) {
-            boolean excused =
-                    e.getErrorCode().getType() == ErrorType.EXTERNAL || SOURCE_HAS_CHANGED.contains(e.getErrorCode());
+            boolean excused = e.getErrorCode().getType() == ErrorType.EXTERNAL || showsChangedSource(e);
             return owner && excused ? Optional.of(Set.of()) : Optional.empty();
         }
+    }
+
+    /** A view fails with an error of its own, whose cause says what is wrong beneath it. */
+    private static boolean showsChangedSource(TrinoException failure) {
+        return failure.getErrorCode().equals(StandardErrorCode.INVALID_VIEW.toErrorCode())
+                ? failure.getCause() instanceof TrinoException beneath && showsChangedSource(beneath)
+                : SOURCE_HAS_CHANGED.contains(failure.getErrorCode());
     }
 
     /** Whether the user may read the very table or view, itself or through the very views that were around it. */
