@@ -96,6 +96,16 @@ SELECT abs(holdout_loss / log_loss - 1) < 0.25 AS held_out_fairly, abs(f.loss / 
 FROM TABLE(evaluate('repeated_claims', TABLE(claims))), TABLE(feature_importance('repeated_claims', TABLE(claims))) f, repeated_claims.versions WHERE version = 100;
 > held_out_fairly | sampled_fairly | matters
 > true | true | true
+-- Rows without weight show no importance, and no rows make no partition.
+SELECT count(*) AS measured FROM TABLE(feature_importance('repeated_claims', TABLE(SELECT claim, late, 0 AS trust FROM claims WHERE n < 50)));
+> measured
+> 0
+SELECT count(*) AS partitions FROM TABLE(evaluate('repeated_claims', TABLE(SELECT * FROM claims WHERE sin(n) > 1) PARTITION BY late));
+> partitions
+> 0
+SELECT count(*) AS partitions FROM TABLE(evaluate('repeated_claims', TABLE(SELECT * FROM claims WHERE n < 50) PARTITION BY late));
+> partitions
+> 2
 DROP MODEL repeated_claims;
 
 -- A label that is not a number counts as NULL.

@@ -113,8 +113,8 @@ public final class PermutationImportance {
     }
 
     /**
-     * Measures each feature, and lists the most important first. Without a labelled row there is nothing to measure,
-     * and no result.
+     * Measures each feature, and lists the most important first. Without a labelled row that has weight there is
+     * nothing to measure, and no result.
      *
      * @param score hands each row's number and prediction to the consumer
      */
@@ -123,6 +123,10 @@ public final class PermutationImportance {
             return List.of();
         }
         RowPage rows = evenlyWeighted();
+        var weights = new SampleWeights(encoding, columns);
+        if (IntStream.range(0, rows.size()).allMatch(row -> weights.of(rows, row) == 0)) {
+            return List.of();
+        }
         int[] shuffled = shuffledPositions(rows.size());
         double loss = loss(rows, score);
         List<Result> results = new ArrayList<>();

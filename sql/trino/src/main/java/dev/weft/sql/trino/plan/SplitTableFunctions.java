@@ -28,8 +28,26 @@ record SplitTableFunctions() implements PlanOptimizer {
     private static PlanNode split(TableFunctionNode function, TwoStepHandle handle, Context context) {
         TableArgumentProperties input = function.getTableArgumentProperties().getFirst();
         if (input.specification()
-                .filter(given ->
-                        !given.partitionBy().isEmpty() || given.orderingScheme().isPresent())
+                .filter(given -> !given.partitionBy().isEmpty())
+                .isPresent()) {
+            // Without rows there is no partition, as there is no group, and so no result.
+            var partitions = new TableArgumentProperties(
+                    input.argumentName(),
+                    false,
+                    true,
+                    input.passThroughSpecification(),
+                    input.requiredColumns(),
+                    input.specification());
+            return step(
+                    function,
+                    function.getHandle().functionHandle(),
+                    function.getSources().getFirst(),
+                    partitions,
+                    function.getProperOutputs(),
+                    context);
+        }
+        if (input.specification()
+                .filter(given -> given.orderingScheme().isPresent())
                 .isPresent()) {
             return function;
         }
