@@ -15,4 +15,4 @@
 
 **Cost.** A table that a REST service closes to Weft's keys has no columns in a listing, and only reading it tells why.
 
-**Second look.** Listings of columns, comments and views worked beside views in one or two foreign dialects and beside a table that answered 403, and those of columns still failed when a table answered 400 or 401. A view that the service closes to Weft's keys fails the listings of columns and comments, as it did before this fix and the one that caused the bug.
+**Second look.** Listings of columns, comments and views worked beside views in one or two foreign dialects and beside a table that answered 403, and those of columns still failed when a table answered 400 or 401. A view that the service closes to Weft's keys still failed the listings of columns and comments (N71), until `ServiceMends` passed over that too.

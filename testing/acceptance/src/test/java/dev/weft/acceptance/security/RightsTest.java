@@ -103,7 +103,7 @@ final class RightsTest {
             service.listOthersObjects();
             admin.run(service.attachment("shared"));
             try {
-                assertThat(admin.column("SHOW TABLES FROM shared.main")).containsExactly("closed", "of_spark");
+                assertThat(admin.column("SHOW TABLES FROM shared.main")).containsExactly("closed", "of_spark", "shut");
                 assertThat(admin.rows("SELECT * FROM shared.information_schema.columns WHERE table_schema = 'main'"))
                         .isEmpty();
                 assertThat(admin.column("SELECT table_name FROM system.metadata.table_comments"

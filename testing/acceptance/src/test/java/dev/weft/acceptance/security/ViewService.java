@@ -44,12 +44,15 @@ final class ViewService implements AutoCloseable {
         add(name, "trino", query, properties);
     }
 
-    /** Lists a view that Spark has made, and a table that is closed to whoever asks. */
+    /** Lists a view that Spark has made, and a table and a view that are closed to whoever asks. */
     void listOthersObjects() {
         add("of_spark", "spark", "select 'x' x", "");
-        String listing = "{\"identifiers\": [{\"namespace\": [\"main\"], \"name\": \"%s\"}]}";
-        answers.put("/v1/namespaces/main/views", listing.formatted("of_spark"));
-        answers.put("/v1/namespaces/main/tables", listing.formatted("closed"));
+        String listing = "{\"identifiers\": [%s]}";
+        String entry = "{\"namespace\": [\"main\"], \"name\": \"%s\"}";
+        answers.put(
+                "/v1/namespaces/main/views",
+                listing.formatted(entry.formatted("of_spark") + ", " + entry.formatted("shut")));
+        answers.put("/v1/namespaces/main/tables", listing.formatted(entry.formatted("closed")));
     }
 
     private void add(String name, String dialect, String query, String properties) {
@@ -66,7 +69,7 @@ final class ViewService implements AutoCloseable {
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
-            int status = answers.containsKey(path) ? 200 : path.endsWith("/tables/closed") ? 403 : 404;
+            int status = answers.containsKey(path) ? 200 : path.matches(".*/(tables/closed|views/shut)") ? 403 : 404;
             byte[] body = answers.getOrDefault(
                             path,
                             "{\"error\": {\"message\": \"no\", \"type\": \"No\", \"code\": %d}}".formatted(status))

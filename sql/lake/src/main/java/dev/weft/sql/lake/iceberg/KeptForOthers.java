@@ -27,6 +27,10 @@ final class KeptForOthers {
         });
     }
 
+    static boolean accountsFor(RuntimeException failure) {
+        return !explained(failure).equals(failure);
+    }
+
     private static RuntimeException explained(RuntimeException failure) {
         if (failure instanceof TrinoException known
                 && known.getErrorCode().equals(IcebergErrorCode.ICEBERG_UNSUPPORTED_VIEW_DIALECT.toErrorCode())) {

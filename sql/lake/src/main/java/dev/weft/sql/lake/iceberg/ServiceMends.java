@@ -3,9 +3,16 @@ package dev.weft.sql.lake.iceberg;
 import dev.weft.sql.lake.folder.UnsettledWrites;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import io.trino.plugin.iceberg.catalog.TrinoCatalog;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorViewDefinition;
+import io.trino.spi.connector.SchemaTableName;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.hc.core5.http.HttpRequest;
 import org.apache.hc.core5.http.HttpResponse;
@@ -120,5 +127,26 @@ public final class ServiceMends {
         } catch (RuntimeException e) {
             throw attempts.any() ? new CommitStateUnknownException(e) : e;
         }
+    }
+
+    @Fault(
+            is = "One view that a service closes to our keys fails every listing of views, columns or comments",
+            cure = "It is passed over",
+            test = "`RightsTest`")
+    @Mend("plugin/iceberg/catalog/rest/TrinoRestCatalog.getViews")
+    public static Map<SchemaTableName, ConnectorViewDefinition> openViews(
+            MethodHandle original, Object service, ConnectorSession session, Optional<String> schema) {
+        var catalog = (TrinoCatalog) service;
+        Map<SchemaTableName, ConnectorViewDefinition> views = new LinkedHashMap<>();
+        for (SchemaTableName name : catalog.listViews(session, schema)) {
+            try {
+                catalog.getView(session, name).ifPresent(view -> views.put(name, view));
+            } catch (RuntimeException e) {
+                if (!KeptForOthers.accountsFor(e)) {
+                    throw e;
+                }
+            }
+        }
+        return views;
     }
 }
