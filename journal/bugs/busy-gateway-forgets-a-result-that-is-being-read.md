@@ -1,8 +1,8 @@
-# A busy gateway forgets a result whose reader pauses for ten seconds before its last reply
+# A busy gateway forgot a result whose reader paused for ten seconds before its last reply
 
 - **Area:** sql
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of clients
 - **Reproduction:** none
 - **Test:** `ProtocolTest.theLastReplyWaitsForASlowReaderBesideManyOtherStatements`
@@ -11,6 +11,6 @@
 
 **Cause.** A query is finished once its rows have left, but its client must fetch one more reply. Beyond a hundred finished queries, each is kept for ten seconds.
 
-**What was tried.** Nothing yet. Keeping whole queries longer costs memory, so only that reply should stay.
+**Fix.** `LastReplies` keeps that reply for fifteen minutes. It gives it only if the query succeeded and the engine never got that request, whose own reply might have had rows.
 
-**Until it is fixed.** Fetch the rows at once, or run the query again.
+**Cost.** At most 1/128 of the heap. Such a late reply has no figures of the query's work.

@@ -11,7 +11,7 @@
 
 **Cause.** The log took the engine's last state, and never asked whether there had been a commit.
 
-**Fix.** It asks `WriteOutcomes`, which also rules out any later commit, whatever ended the statement. A committed write is `finished`, and one whose commit had begun is `unknown`. A command that raises its own error after a commit, such as a `TRAIN` whose job fails, is `failed`, and its `detail` says that it had committed. A grant whose outcome is unknown gets such a line among the grants too. `system.runtime.queries` still shows the engine's own state.
+**Fix.** It asks `WriteOutcomes`, which also rules out any later commit, whatever ended the statement. A committed write is `finished`, and one whose commit had begun is `unknown`. A command that raises its own error after a commit, such as a `TRAIN` whose job fails, is `failed`, and its `detail` says that it had committed. A grant whose outcome is unknown gets such a line among the grants too. `system.runtime.queries` [followed later](committed-write-was-listed-as-failed.md).
 
 **Cost.** None.
 

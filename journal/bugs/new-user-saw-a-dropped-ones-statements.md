@@ -11,7 +11,7 @@
 
 **Cause.** Trino shows users whatever bears their name, without asking. And a role that had the name in between erased the record that it had been used.
 
-**Fix.** A gateway notes the catalog's revision as each statement arrives, and `OwnQueriesTable` leaves out what came before the account. Dropping such a role puts the record back. [She cannot kill them](new-user-killed-a-dropped-ones-statement.md) either.
+**Fix.** A gateway notes the catalog's revision as each statement arrives, and `QueriesTable` leaves out what came before the account. Dropping such a role puts the record back. [She cannot kill them](new-user-killed-a-dropped-ones-statement.md) either.
 
 **Cost.** None.
 

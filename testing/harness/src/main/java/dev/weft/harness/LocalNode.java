@@ -145,10 +145,12 @@ public final class LocalNode {
 
     /** The stacks of its platform threads, with an empty line between them. */
     public String threadDump() {
+        return jcmd("Thread.print");
+    }
+
+    public String jcmd(String command) {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        return Command.run(jcmd, String.valueOf(pid()), "Thread.print")
-                .orThrow()
-                .out();
+        return Command.run(jcmd, String.valueOf(pid()), command).orThrow().out();
     }
 
     /** How many files and sockets the process has open. */

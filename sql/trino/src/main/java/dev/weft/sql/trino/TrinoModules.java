@@ -18,11 +18,12 @@ import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.trino.admission.AbandonedQueryReaper;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AdmittingDispatcher;
+import dev.weft.sql.trino.admission.CancelById;
 import dev.weft.sql.trino.admission.KillOwnQuery;
 import dev.weft.sql.trino.admission.LongStatements;
 import dev.weft.sql.trino.admission.OpenTransactions;
-import dev.weft.sql.trino.admission.OwnQueriesTable;
 import dev.weft.sql.trino.admission.Pace;
+import dev.weft.sql.trino.admission.QueriesTable;
 import dev.weft.sql.trino.admission.QuotaTaskExecutor;
 import dev.weft.sql.trino.admission.Refusals;
 import dev.weft.sql.trino.admission.RequestMeter;
@@ -75,6 +76,7 @@ import dev.weft.sql.trino.shortcut.ShortcutModule;
 import dev.weft.sql.trino.shortcut.share.SharingProperty;
 import dev.weft.sql.trino.task.TaskModule;
 import dev.weft.sql.trino.web.DrainedGate;
+import dev.weft.sql.trino.web.LastReplies;
 import dev.weft.sql.trino.web.ListeningClients;
 import dev.weft.sql.trino.web.NoClientsNotice;
 import dev.weft.sql.trino.web.Probes;
@@ -293,8 +295,8 @@ final class TrinoModules {
         binder.bind(PatternStatistics.class).in(Singleton.class);
         binder.bind(StatsCalculator.class).to(BarrierStatistics.class).in(Singleton.class);
         jaxrsBinder(binder).bind(RestrictedQueries.class);
+        binder.bind(QuerySystemTable.class).to(QueriesTable.class).in(Singleton.class);
         if (listenerSettings.passwords()) {
-            binder.bind(QuerySystemTable.class).to(OwnQueriesTable.class).in(Singleton.class);
             binder.bind(KillQueryProcedure.class).to(KillOwnQuery.class).in(Singleton.class);
         }
         binder.bind(PlanOptimizers.class).in(Singleton.class);
@@ -320,6 +322,8 @@ final class TrinoModules {
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         jaxrsBinder(binder).bind(Refusals.class);
+        jaxrsBinder(binder).bind(CancelById.class);
+        jaxrsBinder(binder).bind(LastReplies.class);
         binder.bind(ListenerSettings.class).toInstance(listenerSettings);
         binder.install(new ShortcutModule());
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

@@ -8,6 +8,7 @@ import com.google.inject.Injector;
 import com.google.inject.Key;
 import com.google.inject.spi.ConstructorBinding;
 import com.google.inject.spi.HasDependencies;
+import com.google.inject.spi.LinkedKeyBinding;
 import com.google.inject.spi.ProviderInstanceBinding;
 import com.google.inject.spi.ProvidesMethodBinding;
 import dev.weft.cluster.ClusterNode;
@@ -20,6 +21,7 @@ import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.dispatcher.DispatchManager;
 import io.trino.server.ServerMainModule;
+import io.trino.spi.connector.SystemTable;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.iterative.IterativeOptimizer;
 import java.io.IOException;
@@ -179,6 +181,7 @@ final class TrinoOverridesTest {
                     provided.getUserSuppliedProvider() instanceof ProvidesMethodBinding<?> method
                             ? method.getMethod().getDeclaringClass()
                             : provided.getUserSuppliedProvider().getClass();
+                case LinkedKeyBinding<?> link when partOf(link.getKey()) == SystemTable.class -> SystemTable.class;
                 default -> Object.class;
             };
             // Our dispatcher asks for its parts only to hand them to Trino's, which it extends.

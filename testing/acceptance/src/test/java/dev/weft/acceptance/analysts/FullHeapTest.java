@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.Await;
-import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
@@ -92,14 +91,14 @@ final class FullHeapTest {
     @Test
     void aHungryPlanningIsStoppedWhileTheHeapHasRoomForItsNextStep(@TempDir Path folder) throws IOException {
         Path log = folder.resolve("collections");
-        jcmd(cluster.node(0), "VM.log what=gc output=" + log);
+        cluster.node(0).jcmd("VM.log what=gc output=" + log);
 
         assertThatThrownBy(
                         () -> sql.rows(
                                 "SELECT * FROM (VALUES 1, 2) t(n) MATCH_RECOGNIZE (MEASURES count(*) AS c PATTERN (A{2000000000}) DEFINE A AS n < 0)"))
                 .hasMessageContaining("exceeds the memory limit");
 
-        jcmd(cluster.node(0), "VM.log what=all=off output=" + log);
+        cluster.node(0).jcmd("VM.log what=all=off output=" + log);
         assertThat(Pattern.compile("->(\\d+)M")
                         .matcher(Files.readString(log))
                         .results()
@@ -196,7 +195,7 @@ final class FullHeapTest {
 
         assertThatThrownBy(spinning::join).hasMessageContaining("Enough");
         Await.until("it has stopped", Duration.ofSeconds(30), () -> !isInLibrary());
-        assertThat(jcmd(cluster.node(0), "VM.flags")).contains("-XX:+UseCountedLoopSafepoints");
+        assertThat(cluster.node(0).jcmd("VM.flags")).contains("-XX:+UseCountedLoopSafepoints");
     }
 
     @ParameterizedTest
@@ -320,21 +319,12 @@ final class FullHeapTest {
     }
 
     private static long instances(LocalNode node, String className) {
-        return jcmd(node, "GC.class_histogram")
+        return node.jcmd("GC.class_histogram")
                 .lines()
                 .map(line -> line.trim().split(" +"))
                 .filter(fields -> fields.length > 3 && fields[3].equals(className))
                 .mapToLong(fields -> Long.parseLong(fields[1]))
                 .sum();
-    }
-
-    private static String jcmd(LocalNode node, String command) {
-        return Command.run(
-                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
-                        String.valueOf(node.pid()),
-                        command)
-                .orThrow()
-                .out();
     }
 
     private HttpResponse<String> postWithPrepared(int count) throws IOException, InterruptedException {

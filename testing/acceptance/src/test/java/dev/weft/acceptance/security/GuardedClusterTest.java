@@ -16,7 +16,6 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -507,12 +506,25 @@ final class GuardedClusterTest {
     }
 
     @Test
-    @KnownBug(value = "npm-client-cannot-cancel-with-passwords", failsWith = "403")
     void aClientMayCancelItsStatementByItsId() throws Exception {
         Object id = user("canceller", 0).value("SELECT max(query_id) FROM system.runtime.queries");
-        assertThat(cluster.http("https", cluster.port(0), "DELETE", "/v1/query/" + id, signedInAs("canceller"))
-                        .statusCode())
-                .isEqualTo(204);
+        String path = "/v1/query/" + id;
+        assertThat(statusOf("DELETE", path, "canceller")).isEqualTo(204);
+        assertThat(statusOf("GET", path, "canceller")).isEqualTo(403);
+        assertThat(statusOf("DELETE", path, "meddler")).isEqualTo(401);
+
+        user("meddler", 0);
+        assertThat(statusOf("DELETE", path, "meddler")).isEqualTo(403);
+        admin.execute("DROP USER canceller");
+        user("canceller", 0);
+        assertThat(statusOf("DELETE", path, "canceller"))
+                .as("a later user of the same name")
+                .isEqualTo(403);
+    }
+
+    private static int statusOf(String method, String path, String user) throws Exception {
+        return cluster.http("https", cluster.port(0), method, path, signedInAs(user))
+                .statusCode();
     }
 
     @Test

@@ -155,6 +155,10 @@ final class TrustingClusterTest {
             String outcome = "SELECT outcome FROM system.audit WHERE user = 'quitter' AND outcome <> 'running'";
             Await.until("it is recorded", () -> !reader.rows(outcome).isEmpty());
             assertThat(reader.column(outcome)).singleElement().isIn("finished", "unknown");
+            assertThat(reader.column(
+                            "SELECT coalesce(error_code, state) FROM system.runtime.queries WHERE user = 'quitter'"))
+                    .singleElement()
+                    .isIn("FINISHED", "OUTCOME_UNKNOWN");
         }
     }
 

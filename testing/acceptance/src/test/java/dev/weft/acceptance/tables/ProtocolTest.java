@@ -3,14 +3,15 @@ package dev.weft.acceptance.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,15 @@ final class ProtocolTest {
         }
         assertThat(cancels).isPositive();
         assertThat(sql.longValue("SELECT sum(n) FROM copy")).isEqualTo(6_001_215);
+    }
+
+    @Test
+    void aStatementThatHasNotBegunCanBeCancelledByItsId() {
+        JsonNode posted = client.post("CREATE TABLE unwanted (n integer)");
+        client.delete(TextNode.valueOf(client.gateway()
+                .resolve("/v1/query/" + posted.get("id").asText())
+                .toString()));
+        assertThat(client.finish(posted).rows()).startsWith("USER_CANCELED");
     }
 
     @Test
@@ -104,7 +114,6 @@ final class ProtocolTest {
     }
 
     @Test
-    @KnownBug(value = "busy-gateway-forgets-a-result-that-is-being-read", failsWith = "has forgotten the statement")
     void theLastReplyWaitsForASlowReaderBesideManyOtherStatements() {
         JsonNode unfinished = Await.value(
                 "a query has ended before its last reply",
@@ -116,6 +125,19 @@ final class ProtocolTest {
             sql.run("SELECT count(*), random() FROM tpch.tiny.region");
         }
         assertThat(client.finish(unfinished).outcome().rows()).hasSize(1);
+    }
+
+    @Test
+    void aLookupsLostReplyOutlastsACollection() {
+        sql.execute("CREATE TABLE stock AS SELECT n AS id FROM TABLE(sequence(1, 100000)) t(n)");
+        var ids = new AtomicInteger();
+        JsonNode posted = Await.value(
+                "a lookup takes the short path",
+                Await.PATIENCE,
+                () -> client.post("SELECT id FROM stock WHERE id = " + ids.incrementAndGet()),
+                reply -> !client.finish(reply).computed());
+        LocalCluster.shared().node(0).jcmd("GC.run");
+        assertThat(client.finish(posted).rows()).isEqualTo("[[" + ids + "]]");
     }
 
     private static JsonNode readOneRow() {

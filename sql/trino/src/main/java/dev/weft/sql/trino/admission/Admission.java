@@ -295,6 +295,12 @@ public final class Admission {
         find(id).ifPresent(statement -> stop(statement, new TrinoException(USER_CANCELED, "Query was canceled")));
     }
 
+    synchronized void cancelIfSentBy(String user, QueryId id) {
+        if (find(id).filter(statement -> statement.user.equals(user)).isPresent()) {
+            cancel(id);
+        }
+    }
+
     /** Moves a statement to a lane, if that is costlier than its own, and returns when it has a slot there. */
     void awaitLane(QueryId id, Lane lane) {
         FairQueue.Ticket ticket;

@@ -7,6 +7,7 @@ import com.google.inject.Module;
 import com.google.inject.multibindings.MapBinder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.tables.access.Logins;
+import dev.weft.sql.trino.admission.CancelById;
 import io.trino.server.InternalAuthenticationManager;
 import io.trino.server.security.Authenticator;
 import jakarta.ws.rs.container.ContainerRequestContext;
@@ -48,7 +49,8 @@ public final class EndpointFilter implements ContainerRequestFilter {
     @Override
     public void filter(ContainerRequestContext request) {
         String path = request.getUriInfo().getPath();
-        boolean forClients = FOR_CLIENTS.matcher(path).matches() && !path.contains("..");
+        boolean forClients = (FOR_CLIENTS.matcher(path).matches() && !path.contains(".."))
+                || CancelById.targetOf(request).isPresent();
         if (InternalAuthenticationManager.isInternalRequest(request) && (!forClients || path.equals("v1/info"))) {
             nodes.handleInternalRequest(request);
         } else if (!gateway || !forClients || InternalAuthenticationManager.isInternalRequest(request)) {

@@ -77,8 +77,9 @@ final class Shortcuts implements Bypass {
     /** For clients whose reply was lost, and who ask again. */
     private final Cache<QueryId, Answer> fetched = CacheBuilder.newBuilder()
             .expireAfterWrite(Duration.ofMinutes(1))
-            .maximumSize(4096)
-            .weakValues()
+            .concurrencyLevel(1)
+            .maximumWeight(2 * Answer.BYTES_MAX)
+            .<QueryId, Answer>weigher((_, answer) -> Math.toIntExact(answer.bytes()))
             .build();
 
     @Inject
@@ -309,6 +310,7 @@ final class Shortcuts implements Bypass {
                 }
             }
         });
+        fetched.cleanUp();
         work.sweep();
         shared.sweep();
         plans.sweep();
