@@ -1,8 +1,8 @@
-# Statements run out of memory when nodes' clocks are months or years apart
+# Statements ran out of memory when nodes' clocks were months or years apart
 
 - **Area:** sql
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** the project's own test of a reset clock
 - **Reproduction:** none
 - **Test:** `WrongClockTest.itsStatementsThenStillRunOnTheOtherNodes`
@@ -11,6 +11,6 @@
 
 **Cause.** Trino merges the tasks' series of processor time by their wall clocks, into two arrays that span from the earliest start to the latest end. At one bucket a second, that is 40 MB for each month.
 
-**Fix.** None was tried yet. The merge needs a mend that bounds its number of buckets.
+**Fix.** `ClockMends` widens the buckets, so that the series' starts lie fewer than 512 apart.
 
-**Until it is fixed.** Set the node's clock right.
+**Cost.** Those series are coarser where tasks start over eight minutes apart.

@@ -11,7 +11,7 @@
 
 **Cause.** Trino counts the months in milliseconds, and the days in microseconds.
 
-**Fix.** A last step beyond the end is left out. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). `date_diff` itself is left as Trino defines it: it compares the two timestamps' milliseconds.
+**Fix.** A last step beyond the end is left out. The cure is listed in [the mended faults](../../sql/trino/README.md#mended-faults). `date_diff` itself [was mended later](date-diff-counted-an-incomplete-unit.md).
 
 **Cost.** None.
 

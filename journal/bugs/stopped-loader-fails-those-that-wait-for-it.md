@@ -1,19 +1,16 @@
-# A query that is stopped while it fills a shared cache fails those that wait for the same entry
+# A query that was stopped while it filled a shared cache failed those that waited for the same entry
 
 - **Area:** sql
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** the outside check of ad0d0f4c, by reading
 - **Reproduction:** none
-- **Test:** `CheckpointAgentTest.aQueryThatWaitsForAStoppedLoaderGetsItsEntry`
-- **Known issue:** A query can fail with "The query has ended" if another, which needs the same compiled expression or type at that moment, is cancelled and takes over 300 ms more to build it. Run it again.
+- **Test:** `CacheMendsTest.aQueryThatWaitsForAStoppedLoaderGetsItsEntry`
 
-**How it showed.** By reading, and in the test, which has a cache of its own. It was not seen on a node. It gives an error, and no wrong answer.
+**How it showed.** By reading, and in a test with a cache of its own. It was not seen on a node.
 
 **Cause.** [A checkpoint stops a cache's loader](../stopping-queries.md) after 300 ms, and the cache hands the loader's failure to every thread that waits for that entry.
 
-**Fix.** None was tried. To let every loader finish would bring back statements that cannot be stopped. Those that wait should load the entry themselves, but Trino asks its caches in about thirty places, in three ways.
+**Fix.** Trino asks its caches in about thirty places, but all lead to one method of Guava's, which `CacheMends` wraps. A thread that has waited tries again if `Stops` knows the failure as a reason to stop another.
 
-**Cost.** None.
-
-**For users.** A query can fail with "The query has ended" if another, which needs the same compiled expression or type at that moment, is cancelled and takes over 300 ms more to build it. Run it again.
+**Cost.** One more call in each lookup that may load.

@@ -1,16 +1,16 @@
-# The variance of numbers beyond 1e154 is NaN
+# Equal numbers had a variance, which was NaN beyond 1e154
 
 - **Area:** sql
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Found by:** the outside check of 377fade0 (a lead of O)
 - **Reproduction:** none
-- **Test:** `UnusualStatementsTest.equalNumbersDoNotVaryHoweverLarge`
+- **Test:** the script `answers/moments.sql`, `ExactSumTest.aDeviationSurvivesSquaresThatNoDoubleHolds`
 
-**How it showed.** `stddev` of 1e200 and 1e200 is NaN over a table, and 0 over `VALUES`.
+**How it showed.** `stddev` of 1e200 and 1e200 was NaN over a table, and 0 over `VALUES`. A column that was always 0.1 could get a deviation, a skewness, a correlation and a slope, all from rounding.
 
-**Cause.** Trino squares the mean when it merges a state into an empty one. The exact version, in `Moments`, sums squares.
+**Cause.** Trino merges two parts by the distance of their means. It takes an empty part's mean for zero, and rounds a mean that should not move. The exact version, in `Moments`, summed squares that were doubles.
 
-**What was tried.** Nothing yet.
+**Fix.** `MomentMends` measures both means from one of them. A correlation or a slope fails if a sum of squares has overflowed. The exact version sums squares of any size, and takes the root before it rounds where the variance is no normal double.
 
-**Until it is fixed.** Scale such numbers down first.
+**Cost.** The last digits of these aggregates may change in ordinary queries, as they already did with the order of the rows. There, squares are still doubles: numbers that *differ* by over 1e154 have an infinite deviation, and those that differ by under 1e-162 have none.

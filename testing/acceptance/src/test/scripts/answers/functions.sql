@@ -76,6 +76,19 @@ SELECT date_diff('month', TIMESTAMP '2020-05-01 00:00:00.000000 Asia/Tokyo', TIM
 > months
 > 0
 
+-- A unit counts only when it is complete, however little it lacks.
+SELECT date_diff('day', a, b) AS days, date_diff('day', b, a) AS back, date_diff('millisecond', a, b) AS millis,
+    date_diff('day', CAST(a AS timestamp(6)), CAST(b AS timestamp(6))) AS in_micros, date_diff('day', with_timezone(a, 'UTC'), with_timezone(b, 'UTC')) AS zoned
+FROM (VALUES (1, TIMESTAMP '1969-12-31 00:00:00.000900', TIMESTAMP '1970-01-01 00:00:00.000100'),
+    (2, TIMESTAMP '2020-01-01 00:00:00.000000002', TIMESTAMP '2020-01-02 00:00:00.000000001'),
+    (3, TIMESTAMP '2020-01-01 00:00:00.000100', TIMESTAMP '2020-01-02 00:00:00.000100'),
+    (4, TIMESTAMP '2020-01-01 00:00:00.000900', TIMESTAMP '2020-01-01 00:00:00.000100')) t(n, a, b) ORDER BY n;
+> days | back | millis | in_micros | zoned
+> 0 | 0 | 86399999 | 0 | 0
+> 0 | 0 | 86399999 | 1 | 0
+> 1 | -1 | 86400000 | 1 | 1
+> 0 | 0 | 0 | 0 | 0
+
 -- The last moment of a day is formatted as that day.
 SELECT date_format(at, '%Y-%m-%d') AS one_way, format_datetime(at, 'yyyy-MM-dd') AS another, date_format(with_timezone(at, 'UTC'), '%Y-%m-%d') AS zoned
 FROM (VALUES TIMESTAMP '1969-12-31 23:59:59.999999', TIMESTAMP '2020-12-31 23:59:59.999999') x(at) ORDER BY at;

@@ -79,3 +79,16 @@ DROP TABLE tied_records;
 DROP TABLE tied_events;
 DROP TABLE tied_hashes;
 DROP TABLE tied_products;
+
+-- The order of a table's columns does not decide a tie, even if their names differ only in a number.
+CREATE TABLE tied_forward AS SELECT * FROM (VALUES (0, 1, 2), (0, 2, 1)) t(k, x_1, x_2);
+> changed: 2
+CREATE TABLE tied_backward AS SELECT x_2, x_1, k FROM tied_forward;
+> changed: 2
+SET SESSION repeatable_results = true;
+SELECT x_1, x_2 FROM tied_forward ORDER BY k LIMIT 1;
+> x_1 | x_2
+> 1 | 2
+SELECT x_1, x_2 FROM tied_backward ORDER BY k LIMIT 1;
+> x_1 | x_2
+> 1 | 2

@@ -32,6 +32,14 @@ final class CatalogReadsTest {
         }
     }
 
+    /** So a shared answer from an earlier version of a table lapses with that version. */
+    @Test
+    void whatRestsOnAnAgeLapsesAsTheCatalogAges() {
+        assertThat(Ages.in(first.notingReadsIn(reads)).marks()).isEmpty();
+        assertThat(reads.holdIn(first.advance(2, List.of(entry(Ages.KEY, 2)), List.of())))
+                .isFalse();
+    }
+
     private static Entry entry(String key, long revision) {
         return new Entry(key, "1", revision, List.of());
     }

@@ -9,7 +9,6 @@ import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,7 +88,6 @@ final class WrongClockTest {
 
     @Test
     @Order(3)
-    @KnownBug(value = "clocks-years-apart-fail-statements", failsWith = "work on clocks that are years apart")
     void itsStatementsThenStillRunOnTheOtherNodes() {
         try (Sql wrong = cluster.connect(2)) {
             assertThatCode(() -> {

@@ -16,6 +16,9 @@ public final class ExactSum {
     /** The unit is 2^-1074, the smallest double. */
     private static final int UNIT_EXPONENT = 1074;
 
+    /** Up to this exponent, in either direction, two doubles hold a number's square exactly. */
+    private static final int SQUARED_EXPONENT_MAX = 480;
+
     private static final long DIGIT_MASK = 0xFFFF_FFFFL;
     private static final int ADDS_BETWEEN_CARRIES = 1 << 30;
 
@@ -54,6 +57,11 @@ public final class ExactSum {
     }
 
     private void addToDigits(double value) {
+        addToDigits(value, 0);
+    }
+
+    /** Adds the value times two to a power. */
+    private void addToDigits(double value, int power) {
         long bits = Double.doubleToRawLongBits(value);
         int exponent = (int) (bits >>> 52) & 0x7FF;
         if (exponent == 0x7FF) {
@@ -64,9 +72,9 @@ public final class ExactSum {
             return;
         }
         long mantissa = bits & ((1L << 52) - 1) | (exponent == 0 ? 0 : 1L << 52);
-        int position = Math.max(exponent - 1, 0);
-        cover(position >>> 5, 3);
-        int digit = (position >>> 5) - lowest;
+        int position = Math.max(exponent - 1, 0) + power;
+        cover(position >> 5, 3);
+        int digit = (position >> 5) - lowest;
         int shift = position & 31;
         long sign = bits >> 63 | 1;
         long upper = mantissa >>> (32 - shift);
@@ -89,6 +97,19 @@ public final class ExactSum {
         if (lost != 0 && Double.isFinite(product)) {
             add(lost);
         }
+    }
+
+    /** Adds a square exactly, even one that is too large or too small for a double. */
+    void addSquare(double value) {
+        int exponent = Math.getExponent(value);
+        if (Math.abs(exponent) <= SQUARED_EXPONENT_MAX || value == 0 || !Double.isFinite(value)) {
+            addProduct(value, value);
+            return;
+        }
+        double scaled = Math.scalb(value, -exponent);
+        double square = scaled * scaled;
+        addToDigits(square, 2 * exponent);
+        addToDigits(Math.fma(scaled, scaled, -square), 2 * exponent);
     }
 
     public void add(ExactSum other) {

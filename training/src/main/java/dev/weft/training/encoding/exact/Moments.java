@@ -33,7 +33,7 @@ public final class Moments {
     public void add(double value) {
         count++;
         sum.add(value);
-        squares.addProduct(value, value);
+        squares.addSquare(value);
     }
 
     public void add(Moments other) {
@@ -60,14 +60,20 @@ public final class Moments {
 
     /** The squared distances from the mean, summed and divided by the count or, for a sample, by one less. */
     public double variance(long divisor) {
-        if (!squares.isFinite()) {
-            return Double.NaN;
-        }
+        return squares.isFinite() ? wideVariance(divisor).doubleValue() : Double.NaN;
+    }
+
+    /** The root of the variance. It may fit in a double although the variance does not. */
+    public double deviation(long divisor) {
+        double variance = variance(divisor);
+        return variance < Double.MIN_NORMAL || Double.isInfinite(variance)
+                ? wideVariance(divisor).sqrt(MathContext.DECIMAL128).doubleValue()
+                : Math.sqrt(variance);
+    }
+
+    private BigDecimal wideVariance(long divisor) {
         BigDecimal n = BigDecimal.valueOf(count);
         BigDecimal scatter = squares.exact().multiply(n).subtract(sum.exact().pow(2));
-        return Math.max(
-                0,
-                scatter.divide(n.multiply(BigDecimal.valueOf(divisor)), MathContext.DECIMAL128)
-                        .doubleValue());
+        return scatter.divide(n.multiply(BigDecimal.valueOf(divisor)), MathContext.DECIMAL128);
     }
 }

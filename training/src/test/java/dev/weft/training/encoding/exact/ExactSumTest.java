@@ -80,6 +80,19 @@ final class ExactSumTest {
         assertThat(moments.variance(4)).isEqualTo(3.5);
     }
 
+    @Test
+    void aDeviationSurvivesSquaresThatNoDoubleHolds() {
+        for (double value : new double[] {Double.MIN_VALUE, 1.1e-310, 1.1e-200, 1.1e200, Double.MAX_VALUE}) {
+            Moments part = new Moments();
+            part.add(value);
+            Moments all =
+                    new Moments(1, part.sum(), ExactSum.fromBytes(part.squares().toBytes()));
+            assertThat(all.deviation(1)).isZero();
+            all.add(-value);
+            assertThat(all.deviation(2)).isEqualTo(value);
+        }
+    }
+
     private static ExactSum sum(double... values) {
         ExactSum sum = new ExactSum();
         DoubleStream.of(values).forEach(sum::add);

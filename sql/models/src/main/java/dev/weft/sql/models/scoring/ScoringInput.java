@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * @param converted the names of that list's columns. It has a NULL for each optional column that the input lacks
  * @param lacking those of the optional columns that the function would read, if the input had them
  * @param startMillis of the statement
- * @param wholeTimes whether the version was trained while its {@code TRANSFORM} {@linkplain RowExpressions#keepingTimesWhole kept times whole}
+ * @param beforeFormat4 whether the version was trained while its {@code TRANSFORM} {@linkplain RowExpressions#asBeforeFormat4 treated times otherwise}
  */
 public record ScoringInput(
         InputColumns read,
@@ -46,7 +46,7 @@ public record ScoringInput(
         List<String> converted,
         List<String> lacking,
         long startMillis,
-        boolean wholeTimes,
+        boolean beforeFormat4,
         AuthorsSettings authors) {
     private static final int FIRST_FORMAT_THAT_CUTS_TIMES = 4;
 
@@ -85,14 +85,14 @@ public record ScoringInput(
         }
         Map<String, Type> trainedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         TrainingRecipe training = recipe.get();
-        boolean wholeTimes = training.source().format() < FIRST_FORMAT_THAT_CUTS_TIMES;
+        boolean beforeFormat4 = training.source().format() < FIRST_FORMAT_THAT_CUTS_TIMES;
         engine.columnsOf(training).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
         List<InputConversion> conversions = all.stream()
                 .map(column ->
                         new InputConversion(column, trainedTypes.getOrDefault(column.getName(), column.getType())))
                 .toList();
         try {
-            return transformed(conversions, absent, model, names, engine.expressions(), start, wholeTimes, authors);
+            return transformed(conversions, absent, model, names, engine.expressions(), start, beforeFormat4, authors);
         } catch (TrinoException e) {
             throw new TrinoException(
                     e::getErrorCode,
@@ -175,9 +175,9 @@ public record ScoringInput(
             List<String> names,
             RowExpressions expressions,
             Instant start,
-            boolean wholeTimes,
+            boolean beforeFormat4,
             Function<List<String>, AuthorsSettings> authors) {
-        RowExpressions.Projection projection = asTrained(expressions, wholeTimes)
+        RowExpressions.Projection projection = asTrained(expressions, beforeFormat4)
                 .compile(
                         model.definition().transform().orElseThrow(),
                         names,
@@ -213,7 +213,7 @@ public record ScoringInput(
                         .map(position -> absent.get(position - all.size()).getName())
                         .toList(),
                 start.toEpochMilli(),
-                wholeTimes,
+                beforeFormat4,
                 authors.apply(namesRead));
     }
 
@@ -230,7 +230,7 @@ public record ScoringInput(
         if (model.definition().transform().isEmpty()) {
             return first.function()::apply;
         }
-        var transformed = asTrained(expressions, wholeTimes)
+        var transformed = asTrained(expressions, beforeFormat4)
                 .compile(
                         model.definition().transform().get(),
                         derived.names(),
@@ -239,8 +239,8 @@ public record ScoringInput(
         return page -> transformed.function().apply(first.function().apply(page));
     }
 
-    private static RowExpressions asTrained(RowExpressions expressions, boolean wholeTimes) {
-        return wholeTimes ? expressions.keepingTimesWhole() : expressions;
+    private static RowExpressions asTrained(RowExpressions expressions, boolean beforeFormat4) {
+        return beforeFormat4 ? expressions.asBeforeFormat4() : expressions;
     }
 
     private static List<ColumnMetadata> columns(List<String> names, List<Type> types) {

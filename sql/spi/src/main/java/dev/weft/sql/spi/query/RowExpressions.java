@@ -16,8 +16,8 @@ public interface RowExpressions {
      */
     Projection compile(String selectList, List<String> wanted, List<ColumnMetadata> input, QuerySettings settings);
 
-    /** Computes as releases before format 4 did, whose cast of a timestamp, or of a time with a zone, to {@code VARCHAR(n)} ignored n. */
-    RowExpressions keepingTimesWhole();
+    /** Computes as releases before format 4 did, whose cast of a timestamp, or of a time with a zone, to {@code VARCHAR(n)} ignored n, and whose {@code date_diff} saw only milliseconds. */
+    RowExpressions asBeforeFormat4();
 
     /**
      * @param types of the wanted columns

@@ -4,11 +4,13 @@ import static io.trino.spi.StandardErrorCode.COLUMN_NOT_FOUND;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.inject.Injector;
 import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.trino.mend.TextMends;
+import io.airlift.slice.Slices;
 import io.trino.Session;
 import io.trino.execution.warnings.WarningCollector;
 import io.trino.metadata.SessionPropertyManager;
@@ -25,6 +27,8 @@ import io.trino.spi.connector.SourcePage;
 import io.trino.spi.function.FunctionKind;
 import io.trino.spi.security.Identity;
 import io.trino.spi.type.TimeZoneKey;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.VarcharType;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.SqlPath;
@@ -38,8 +42,11 @@ import io.trino.sql.analyzer.RelationId;
 import io.trino.sql.analyzer.RelationType;
 import io.trino.sql.analyzer.Scope;
 import io.trino.sql.gen.PageFunctionCompiler;
+import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.parser.SqlParser;
+import io.trino.sql.planner.BuiltinFunctionCallBuilder;
 import io.trino.sql.planner.LogicalPlanner;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolAllocator;
@@ -69,15 +76,15 @@ public final class CompiledExpressions implements RowExpressions {
     private final PageFunctionCompiler compiler;
     private final SessionPropertyManager properties;
     private final Injector trino;
-    private final boolean keepsTimesWhole;
+    private final boolean beforeFormat4;
 
     public CompiledExpressions(Injector trino) {
         this(trino, false);
     }
 
-    private CompiledExpressions(Injector trino, boolean keepsTimesWhole) {
+    private CompiledExpressions(Injector trino, boolean beforeFormat4) {
         this.trino = trino;
-        this.keepsTimesWhole = keepsTimesWhole;
+        this.beforeFormat4 = beforeFormat4;
         parser = trino.getInstance(SqlParser.class);
         planner = trino.getInstance(PlannerContext.class);
         compiler = trino.getInstance(PageFunctionCompiler.class);
@@ -85,7 +92,7 @@ public final class CompiledExpressions implements RowExpressions {
     }
 
     @Override
-    public RowExpressions keepingTimesWhole() {
+    public RowExpressions asBeforeFormat4() {
         return new CompiledExpressions(trino, true);
     }
 
@@ -189,7 +196,7 @@ public final class CompiledExpressions implements RowExpressions {
                 .anyMatch(function -> function.functionKind() != FunctionKind.SCALAR)) {
             throw notOfOneRow("an aggregate");
         }
-        if (keepsTimesWhole
+        if (beforeFormat4
                 && analysis.getTypes().keySet().stream().anyMatch(part -> cutsATime(part.getNode(), analysis))) {
             var whole = withoutLengthsOfTimes(written, analysis);
             if (!whole.equals(written)) {
@@ -206,7 +213,35 @@ public final class CompiledExpressions implements RowExpressions {
                         planner,
                         allocator)
                 .rewrite(written);
-        return LambdaCaptureDesugaringRewriter.rewrite(translated, allocator);
+        return LambdaCaptureDesugaringRewriter.rewrite(
+                beforeFormat4 ? withDiffsOfMilliseconds(translated) : translated, allocator);
+    }
+
+    private Expression withDiffsOfMilliseconds(Expression expression) {
+        return io.trino.sql.ir.ExpressionTreeRewriter.rewriteWith(
+                new io.trino.sql.ir.ExpressionRewriter<Void>() {
+                    @Override
+                    public Expression rewriteCall(
+                            Call written, Void context, io.trino.sql.ir.ExpressionTreeRewriter<Void> rewriter) {
+                        Call call = rewriter.defaultRewrite(written, context);
+                        return call.function().name().functionName().equals("date_diff")
+                                ? new Call(
+                                        call.function(),
+                                        Lists.transform(call.arguments(), value -> inMilliseconds(value)))
+                                : call;
+                    }
+                },
+                expression);
+    }
+
+    private Expression inMilliseconds(Expression value) {
+        return value.type() instanceof TimestampType || value.type() instanceof TimestampWithTimeZoneType
+                ? BuiltinFunctionCallBuilder.resolve(planner.getMetadata())
+                        .setName("date_trunc")
+                        .addArgument(new Constant(VarcharType.VARCHAR, Slices.utf8Slice("millisecond")))
+                        .addArgument(value.type(), value)
+                        .build()
+                : value;
     }
 
     private io.trino.sql.tree.Expression withoutLengthsOfTimes(

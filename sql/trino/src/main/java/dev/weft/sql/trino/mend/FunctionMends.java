@@ -3,13 +3,16 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.type.DateTimeEncoding.packDateTimeWithZone;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_DAY;
 import static io.trino.spi.type.Timestamps.MICROSECONDS_PER_MILLISECOND;
+import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_MICROSECOND;
 import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_NANOSECOND;
+import static io.trino.type.DateTimes.scaleEpochMicrosToMillis;
 
 import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.operator.scalar.BlockSet;
+import io.trino.operator.scalar.DateTimeFunctions;
 import io.trino.operator.scalar.timestamptz.DateDiff;
 import io.trino.spi.block.Block;
 import io.trino.spi.connector.ConnectorSession;
@@ -26,6 +29,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZonedDateTime;
 import java.util.stream.IntStream;
+import org.joda.time.chrono.ISOChronology;
 
 /** Mends functions and casts that give wrong values. */
 public final class FunctionMends {
@@ -54,10 +58,44 @@ public final class FunctionMends {
     @Mend("operator/scalar/timestamptz/DateDiff.diff")
     public static long unitsBetween(
             MethodHandle original, Slice unit, LongTimestampWithTimeZone from, LongTimestampWithTimeZone to) {
+        Span span = new Span(from.getEpochMillis(), to.getEpochMillis())
+                .inWholeMillis(to.getPicosOfMilli() - from.getPicosOfMilli());
         return DateDiff.diff(
                 unit,
-                packDateTimeWithZone(from.getEpochMillis(), from.getTimeZoneKey()),
-                packDateTimeWithZone(to.getEpochMillis(), to.getTimeZoneKey()));
+                packDateTimeWithZone(span.from(), from.getTimeZoneKey()),
+                packDateTimeWithZone(span.to(), to.getTimeZoneKey()));
+    }
+
+    @Fault(
+            is = "`date_diff` counts a unit that lacks less than a millisecond",
+            cure = "Only whole units count",
+            test = "functions")
+    @Mend("operator/scalar/timestamp/DateDiff.diff")
+    public static long wholeUnitsBetween(MethodHandle original, Slice unit, long from, long to) {
+        return wholeUnitsBetween(original, unit, new LongTimestamp(from, 0), new LongTimestamp(to, 0));
+    }
+
+    @Fault.SameAs("FunctionMends.wholeUnitsBetween")
+    @Mend("operator/scalar/timestamp/DateDiff.diff")
+    public static long wholeUnitsBetween(MethodHandle original, Slice unit, LongTimestamp from, LongTimestamp to) {
+        Span span = new Span(
+                        scaleEpochMicrosToMillis(from.getEpochMicros()), scaleEpochMicrosToMillis(to.getEpochMicros()))
+                .inWholeMillis(picosOfMilli(to) - picosOfMilli(from));
+        return DateTimeFunctions.getTimestampField(ISOChronology.getInstanceUTC(), unit)
+                .getDifferenceAsLong(span.to(), span.from());
+    }
+
+    private static int picosOfMilli(LongTimestamp time) {
+        return Math.floorMod(time.getEpochMicros(), MICROSECONDS_PER_MILLISECOND) * PICOSECONDS_PER_MICROSECOND
+                + time.getPicosOfMicro();
+    }
+
+    /** The milliseconds in which two moments lie. */
+    private record Span(long from, long to) {
+        /** Moves the later end back if its last millisecond is not complete, given the difference of the moments' finer parts. */
+        Span inWholeMillis(int finer) {
+            return new Span(from > to && finer > 0 ? from - 1 : from, to > from && finer < 0 ? to - 1 : to);
+        }
     }
 
     /** A timestamp is rounded to milliseconds before it is formatted, which puts the end of a day into the next. */

@@ -18,6 +18,7 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DirectMethodHandleDesc.Kind;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
@@ -39,10 +40,13 @@ import java.util.stream.IntStream;
 public final class MendingAgent implements ClassFileTransformer {
     /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
     private static final List<String> MENDING_CLASSES = List.of(
+            "ArgumentMends",
+            "CacheMends",
             "CalendarMends",
             "ChanceMends",
             "ClockMends",
             "CodecMends",
+            "ColumnSymbols",
             "CreationMends",
             "DecimalMends",
             "EqualityMends",
@@ -51,9 +55,11 @@ public final class MendingAgent implements ClassFileTransformer {
             "FunctionMends",
             "HeapMends",
             "JoinMends",
+            "JsonKeyMends",
             "JsonMends",
             "JsonPathMends",
             "ListingMends",
+            "MomentMends",
             "NamedQueryMends",
             "ParquetMends",
             "PlanMends",
@@ -63,6 +69,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "StageMends",
             "SyntaxMends",
             "TextMends",
+            "ValuesMends",
             "ViewMends",
             "WindowSums");
 
@@ -191,11 +198,11 @@ public final class MendingAgent implements ClassFileTransformer {
     private static void replace(ClassBuilder builder, MethodModel method, Replacement replacement) {
         boolean isStatic = method.flags().has(AccessFlag.STATIC);
         ClassModel owner = method.parent().orElseThrow();
-        DirectMethodHandleDesc.Kind staticKind = owner.flags().has(AccessFlag.INTERFACE)
-                ? DirectMethodHandleDesc.Kind.INTERFACE_STATIC
-                : DirectMethodHandleDesc.Kind.STATIC;
+        boolean ofInterface = owner.flags().has(AccessFlag.INTERFACE);
+        Kind staticKind = ofInterface ? Kind.INTERFACE_STATIC : Kind.STATIC;
+        Kind virtualKind = ofInterface ? Kind.INTERFACE_VIRTUAL : Kind.VIRTUAL;
         DirectMethodHandleDesc original = MethodHandleDesc.ofMethod(
-                isStatic ? staticKind : DirectMethodHandleDesc.Kind.VIRTUAL,
+                isStatic ? staticKind : virtualKind,
                 owner.thisClass().asSymbol(),
                 replacement.trinosMethod() + "$unmended",
                 method.methodTypeSymbol());

@@ -47,12 +47,18 @@ public final class NamedQueryMends {
             test = "`UsedTwiceTest`")
     @Mend("sql/planner/RelationPlanner.visitTable")
     public static Object markUses(MethodHandle original, Object planner, Table table, Object context) throws Throwable {
-        Object plan = original.invoke(planner, table, context);
-        table.getQueryPeriod().ifPresent(version -> ChanceMends.showChance(planner, plan, Stream.of(version)));
         var mends = new NamedQueryMends(planner);
         Query query = mends.analysis.getNamedQuery(table);
         Map<NodeRef<Node>, ?> recursions = PrivateField.read(planner, "recursiveSubqueries");
-        if (recursions.containsKey(NodeRef.<Node>of(table))) {
+        boolean isStep = recursions.containsKey(NodeRef.<Node>of(table));
+        Object plan = query == null && !isStep && isRepeatable(planner)
+                ? ColumnSymbols.inOrderOfNames(
+                        mends.analysis.getOutputDescriptor(table).getAllFields(),
+                        mends.symbols,
+                        () -> original.invoke(planner, table, context))
+                : original.invoke(planner, table, context);
+        table.getQueryPeriod().ifPresent(version -> ChanceMends.showChance(planner, plan, Stream.of(version)));
+        if (isStep) {
             if (mends.needsMarks(planner)) {
                 mends.mark(plan, PrivateField.read(plan, "root"), stepMark(table));
             }
@@ -77,17 +83,21 @@ public final class NamedQueryMends {
      * marks would change.
      */
     private boolean needsMarks(Object planner) {
-        Session session = PrivateField.read(planner, "session");
         Map<NodeRef<Table>, Query> uses = PrivateField.read(analysis, "namedQueries");
         long different = uses.entrySet().stream()
                 .map(use ->
                         isView(use.getKey().getNode()) ? viewName(use.getKey().getNode()) : NodeRef.of(use.getValue()))
                 .distinct()
                 .count();
-        return (!session.getSystemProperty(InternalQuery.REPEATABLE, Boolean.class)
+        return (!isRepeatable(planner)
                         || analysis.getTables().stream()
                                 .anyMatch(table -> table.catalogHandle().equals(GlobalSystemConnector.CATALOG_HANDLE)))
                 && (different < uses.size() || uses.values().stream().anyMatch(analysis::isExpandableQuery));
+    }
+
+    private static boolean isRepeatable(Object planner) {
+        return PrivateField.<Session>read(planner, "session")
+                .getSystemProperty(InternalQuery.REPEATABLE, Boolean.class);
     }
 
     private boolean isView(Table use) {

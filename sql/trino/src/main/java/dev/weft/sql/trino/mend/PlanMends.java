@@ -29,6 +29,7 @@ import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.iterative.Rule;
 import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.Assignments;
+import io.trino.sql.planner.plan.ChildReplacer;
 import io.trino.sql.planner.plan.CorrelatedJoinNode;
 import io.trino.sql.planner.plan.EnforceSingleRowNode;
 import io.trino.sql.planner.plan.FilterNode;
@@ -53,6 +54,7 @@ import io.trino.sql.tree.Unnest;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -177,6 +179,29 @@ public final class PlanMends {
             columns.put(column, padded && isOuter ? new Cast(value, value.type()) : value);
         });
         return new ProjectNode(projection.getId(), withOwnColumns(source, passedOn, padded), columns.build());
+    }
+
+    /** A subquery that repeats an outer column leaves that column twice among the outputs of the joins above it. */
+    @Fault(
+            is = "A subquery such as `(SELECT t.k)` gets an internal error beside two others",
+            cure = "Each side of a join gives each column once",
+            test = "unusual")
+    @Mend("sql/planner/optimizations/PredicatePushDown$Rewriter.visitJoin")
+    public static Object joinDistinctColumns(MethodHandle original, Object rewriter, JoinNode join, Object context)
+            throws Throwable {
+        List<PlanNode> sides = new ArrayList<>();
+        for (PlanNode side : join.getSources()) {
+            Set<Symbol> columns = new LinkedHashSet<>(side.getOutputSymbols());
+            sides.add(
+                    columns.size() == side.getOutputSymbols().size()
+                            ? side
+                            : new ProjectNode(
+                                    PrivateField.<PlanNodeIdAllocator>read(rewriter, "idAllocator")
+                                            .getNextId(),
+                                    side,
+                                    Assignments.identity(columns)));
+        }
+        return original.invoke(rewriter, (JoinNode) ChildReplacer.replaceChildren(join, sides), context);
     }
 
     /** The rule drops a side of one row whose columns are not used. In a full join with a condition, that row may stay without a match. */

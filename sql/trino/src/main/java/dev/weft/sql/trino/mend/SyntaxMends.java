@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
+
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
@@ -24,6 +26,7 @@ import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.JoinUsing;
 import io.trino.sql.tree.JsonPathParameter;
+import io.trino.sql.tree.LambdaExpression;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.NodeLocation;
 import io.trino.sql.tree.Parameter;
@@ -35,12 +38,16 @@ import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.TableFunctionArgument;
 import io.trino.sql.tree.TableFunctionInvocation;
 import io.trino.sql.tree.TableFunctionTableArgument;
+import io.trino.sql.tree.Update;
+import io.trino.sql.tree.UpdateAssignment;
 import io.trino.sql.tree.ValueColumn;
 import io.trino.sql.tree.WindowSpecification;
 import io.trino.sql.tree.With;
+import io.trino.sql.util.AstUtils;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -190,5 +197,46 @@ public final class SyntaxMends {
                     "A view cannot have parameters; write their values into its query");
         }
         return original.invoke(task, view, query, parameters, warnings);
+    }
+
+    @Fault(is = "An `UPDATE` that sets a column twice gets an internal error", cure = "It is refused", test = "unusual")
+    @Mend("sql/analyzer/StatementAnalyzer$Visitor.visitUpdate")
+    public static Object refuseSecondAssignment(MethodHandle original, Object visitor, Update update, Optional<?> scope)
+            throws Throwable {
+        Set<String> columns = new HashSet<>();
+        for (UpdateAssignment assignment : update.getAssignments()) {
+            String column = assignment.getName().getValue().toLowerCase(Locale.ENGLISH);
+            if (!columns.add(column)) {
+                throw semanticException(
+                        StandardErrorCode.DUPLICATE_COLUMN_NAME,
+                        assignment.getName(),
+                        "Column '%s' is set more than once",
+                        column);
+            }
+        }
+        return original.invoke(visitor, update, scope);
+    }
+
+    @Fault(
+            is = "A lambda in a table function's argument, a property or a table's version gets an internal error",
+            cure = "It is refused, as a subquery is",
+            test = "unusual")
+    @Mend("sql/analyzer/ConstantEvaluator.evaluateConstant")
+    public static Object refuseLambdaInConstant(
+            MethodHandle original,
+            Expression constant,
+            Object type,
+            Object parameters,
+            Object planner,
+            Object session,
+            Object access)
+            throws Throwable {
+        if (AstUtils.preOrder(constant).anyMatch(LambdaExpression.class::isInstance)) {
+            throw semanticException(
+                    StandardErrorCode.EXPRESSION_NOT_CONSTANT,
+                    constant,
+                    "Constant expression cannot contain a lambda; write its value");
+        }
+        return original.invoke(constant, type, parameters, planner, session, access);
     }
 }

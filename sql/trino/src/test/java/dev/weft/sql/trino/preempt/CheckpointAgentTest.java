@@ -1,13 +1,9 @@
 package dev.weft.sql.trino.preempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.ClassPath;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.preempt.CheckpointAgent;
 import io.trino.likematcher.LikeMatcher;
 import java.io.IOException;
@@ -98,28 +94,6 @@ final class CheckpointAgentTest {
         });
         Thread.ofPlatform().start(windingUp);
         windingUp.get();
-    }
-
-    @Test
-    @KnownBug(
-            value = "stopped-loader-fails-those-that-wait-for-it",
-            failsWith = "the entry that the other query waited for")
-    void aQueryThatWaitsForAStoppedLoaderGetsItsEntry() {
-        Cache<String, String> shared = CacheBuilder.newBuilder().build();
-        FutureTask<String> other = new FutureTask<>(() -> shared.get("key", () -> "its own"));
-        Thread.ofPlatform()
-                .start(new FutureTask<>(() -> shared.get("key", () -> {
-                    Thread waiting = Thread.ofPlatform().start(other);
-                    while (waiting.getState() != Thread.State.WAITING) {
-                        Thread.yield();
-                    }
-                    runInterrupted(endlessLoopAfter(0));
-                    return "never";
-                })));
-
-        assertThatCode(other::get)
-                .as("the entry that the other query waited for")
-                .doesNotThrowAnyException();
     }
 
     private static Consumer<CodeBuilder> makingAnArray(int length) {

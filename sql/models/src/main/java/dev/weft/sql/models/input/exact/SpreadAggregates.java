@@ -52,14 +52,14 @@ public final class SpreadAggregates {
     @SqlNullable
     @OutputFunction(StandardTypes.DOUBLE)
     public static void deviation(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 2, out, moments -> Math.sqrt(moments.variance(moments.count() - 1)));
+        write(state, 2, out, moments -> moments.deviation(moments.count() - 1));
     }
 
     @AggregationFunction("exact_stddev_pop")
     @SqlNullable
     @OutputFunction(StandardTypes.DOUBLE)
     public static void populationDeviation(@AggregationState MomentsState state, BlockBuilder out) {
-        write(state, 1, out, moments -> Math.sqrt(moments.variance(moments.count())));
+        write(state, 1, out, moments -> moments.deviation(moments.count()));
     }
 
     private static void write(MomentsState state, int countMin, BlockBuilder out, ToDoubleFunction<Moments> result) {
