@@ -90,6 +90,21 @@ test of the bounds. The survey of `CREATE MODEL` took 5.7 to 7.2 ns before, and 
 
 - A code such as 999999 in many rows counts as the bound, and the network must learn the kink. A heavy tail is still squeezed by its deviation. Bins would cure both.
 - A linear model at the default rate needs thousands of iterations to lose its initial weights, for masked inputs as for all others.
-- With a share as holdout, the encoding is fitted to the held-out rows too. Only means, bounds and lists leak, and no label of a row. Leaving those rows out would need the
-  numbering of copies in the survey, so we left it.
-- A `TRANSFORM` whose input changes its type between jobs is computed in the new type, as an expression in the query is. Only the type of its result is checked.
+- With a share as holdout and no `id`, the encoding is fitted to the held-out rows too. Only means, bounds and lists leak, and no label of a row. Leaving those rows out would need the
+  numbering of copies in the survey, so we left it. With an `id` it [did harm](bugs/categories-of-held-out-ids-kept-random-weights.md).
+
+## Extremely heavy tails
+
+We traced these on 8,000 rows, 20 epochs of the default network and one seed each. The error is a share of the label's deviation, on those rows and on 2,000 others.
+
+| Feature | Label | Wild values | Trained on | Others |
+|---|---|---|---|---|
+| Log-normal, sigma 2 and 4 | Its logarithm | None | 0.08, 0.10 | 0.08, 0.09 |
+| Log-normal, sigma 4 | Itself | None | 0.014 | 0.015 |
+| Cauchy | Itself | None | 0.005 | 0.003 |
+| Pareto of shape 1, two draws | Itself | None | 0.001, 0.001 | 0.001, 0.34 |
+| Pareto of shape 1/2 | Itself | Some | 0.65 | 0.70 |
+| Log-normal, sigma 3 | Itself | Some | 0.73 | 2.8 |
+
+The large errors come where a value lies beyond the bounds and the label follows it there: 575,500 counted as 43,460, and such a row is most of the label's variance. `CREATE MODEL` names it.
+The feature alone cannot tell that row from [a wild one](bugs/wild-value-gave-a-wild-prediction.md), which gave an error of 1.0 before there were bounds. So the bounds stay.

@@ -8,7 +8,7 @@ All were mended before any work on speed. Each decision has its own file, and ea
 - [A resumed gateway](bugs/gateway-resumed-from-memory-forgets-commits.md) can still undo a change with one gateway, or with under three workers. For gateways alone no rule can help. For the others one could, [at a price that we refused](witnesses.md#what-we-chose-not-to-have).
 - [Old disks that all return at once](bugs/writes-are-lost-if-disks-replaced-in-turn-return-together.md) take away every copy of what was written meanwhile.
 - A few honest first models are withheld as no better than a constant: one of claims with a Pareto tail, and one whose rare class was missing from its holdout.
-- With features of an extremely heavy tail, the error was 0.17 and 0.52 where scikit-learn's network had 0.005 and 0.008. We did not trace it.
+- With features of an extremely heavy tail, the error was 0.17 and 0.52 where scikit-learn's network had 0.005 and 0.008. Like errors come from [values beyond the bounds](unseen-and-wild-values.md#extremely-heavy-tails).
 
 ## What it cost the main job
 

@@ -57,6 +57,15 @@ public record Holdout(
                         : split);
     }
 
+    /** The columns whose values decide the sides. There are none without a share. */
+    public static List<String> decidingColumns(Encoding encoding) {
+        return encoding.holdout()
+                .map(split -> encoding.id()
+                        .map(id -> List.of(id.column()))
+                        .orElse(split.columns.isEmpty() ? encoding.columns() : split.columns))
+                .orElse(List.of());
+    }
+
     private static Map<String, String> typesIn(Encoding encoding) {
         Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         encoding.reports()

@@ -4,9 +4,13 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.Lease;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.TypeChange;
+import dev.weft.training.version.TrainingRecipe;
+import java.util.Optional;
 import java.util.function.LongFunction;
 
 /**
@@ -32,8 +36,21 @@ public interface Feeds {
         return source;
     }
 
-    /** Reads the whole source once and decides how its columns become numbers. It runs on a gateway. */
-    Fitted fit(FrozenQuery source, EncodingOptions options);
+    /**
+     * Looks whether types have changed since a model's last job so that its rows mean something else. That takes two scans, if any has.
+     *
+     * @param today the model's own query, without its TRANSFORM
+     */
+    default Optional<TypeChange> typeChangeSince(TrainingRecipe last, FrozenQuery today) {
+        return Optional.empty();
+    }
+
+    /**
+     * Reads the whole source once and decides how its columns become numbers. It runs on a gateway.
+     *
+     * @param holdout the features are not fitted to the ids that this takes
+     */
+    Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout);
 
     /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
     long countRows(FeedSpec spec);

@@ -31,6 +31,7 @@ import dev.weft.training.job.records.Search;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.job.records.Trial;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Provenance;
 import dev.weft.training.scoring.Validator;
@@ -185,10 +186,19 @@ public final class TrainingService implements AutoCloseable {
 
     /** A job of no iterations reads nothing of today's tables, so it works even if the model's query no longer does. */
     private FrozenQuery sourceFor(TrainRequest asked, Model model, Snapshot snapshot) {
-        return Versions.latest(snapshot, model)
-                .filter(_ -> asked.extent().equals(new TrainRequest.Iterations(0)))
-                .map(latest -> Versions.recipeOf(snapshot, model, latest).source())
-                .orElseGet(() -> feeds.freeze(model.definition().trainingSource(), snapshot));
+        Optional<TrainingRecipe> last =
+                Versions.latest(snapshot, model).map(latest -> Versions.recipeOf(snapshot, model, latest));
+        if (last.isPresent() && asked.extent().equals(new TrainRequest.Iterations(0))) {
+            return last.get().source();
+        }
+        FrozenQuery source = feeds.freeze(model.definition().trainingSource(), snapshot);
+        last.flatMap(recipe -> feeds.typeChangeSince(
+                        recipe, source.running(model.definition().source())))
+                .ifPresent(change -> {
+                    throw ModelException.invalid(
+                            "%s", change.refusal(model.options().encoding().id().isPresent()));
+                });
+        return source;
     }
 
     private TrainRequest inIterations(TrainRequest asked, Model model, FrozenQuery source) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -221,16 +220,64 @@ final class VerdictsTest {
         assertThat(nextHeldOutLoss() - before).isBetween(-1e-6, 1e-6);
     }
 
-    @Test
-    @KnownBug(value = "rows-change-sides-when-a-text-loses-its-spelling", failsWith = "the change of the held-out loss")
-    void rowsKeepTheirSidesWhenIdsWithLeadingZerosBecomeNumbers() {
-        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT format('%06d', id) AS id, x, y FROM clean");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        format('%06d', id)                            | bigint         | false
+        format('%d.50', id)                           | decimal(9, 2)  | false
+        format('00000000-0000-0000-0000-%012X', id)   | uuid           | false
+        format('00000000-0000-0000-0000-%012x', id)   | uuid           | true
+        format('%d', 10 * id - 10)                    | double         | true
+        format('%d', id)                              | decimal(20, 0) | true""")
+    void textIdsKeepTheirSidesInAnotherTypeOrAreRefused(String spelling, String type, boolean kept) {
+        String texts = "CREATE OR REPLACE TABLE nights AS SELECT %s AS id, x, y FROM clean".formatted(spelling);
+        sql.execute(texts);
         sql.run(
                 "CREATE OR REPLACE MODEL judged WITH (label = 'y', id = 'id', holdout = 0.3, learning_rate = 1e-20) AS TABLE nights");
         double before = nextHeldOutLoss();
-        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT CAST(id AS bigint) AS id, x, y FROM nights");
-        double change = nextHeldOutLoss() - before;
-        assertThat(change).as("the change of the held-out loss").isBetween(-1e-6, 1e-6);
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT CAST(id AS %s) AS id, x, y FROM nights".formatted(type));
+        if (!kept) {
+            for (String statement : List.of("TRAIN MODEL judged FOR 1 ITERATION", "ALTER MODEL judged REFIT")) {
+                assertThatThrownBy(() -> sql.run(statement))
+                        .hasMessageContainingAll("'id' was varchar", "rows would change sides");
+            }
+            sql.execute(texts);
+        }
+        assertThat(nextHeldOutLoss() - before).isBetween(-1e-6, 1e-6);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        holdout = 0.3            | n / 4              | alters 'f', so that rows would change sides
+        holdout = 0.3, id = 'id' | n / 4              | alters 'f';
+        seed = 1                 | CAST(n AS varchar) | alters 'f';
+        holdout = 0.3, id = 'id' | sqrt(r * r + r)    |
+        holdout = 0.3            | n * 4              |""")
+    void aTransformThatNewTypesAlterNeedsARefit(String options, String derived, String refusal) {
+        sql.execute(
+                "CREATE OR REPLACE TABLE nights AS SELECT id, id % 6 AS n, CAST(abs(x) AS real) AS r, y FROM clean");
+        sql.run("CREATE OR REPLACE MODEL judged WITH (label = 'y', %s) TRANSFORM (id, %s AS f, y) AS TABLE nights"
+                .formatted(options, derived));
+        sql.run("TRAIN MODEL judged TO VERSION 1");
+        sql.execute(
+                "CREATE OR REPLACE TABLE nights AS SELECT id, CAST(n AS double) AS n, CAST(r AS double) AS r, y FROM nights");
+        if (refusal != null) {
+            assertThatThrownBy(() -> sql.run("TRAIN MODEL judged TO VERSION 5"))
+                    .hasMessageContainingAll("'n' was bigint and is now double", refusal, "REFIT");
+            assertThat(row(sql, "ALTER MODEL judged REFIT").toString()).contains("f: starts afresh");
+        }
+        assertThat(row(sql, "TRAIN MODEL judged TO VERSION 5")).containsEntry("version", 5L);
+    }
+
+    @Test
+    void aCategoryThatOnlyHeldOutIdsHaveIsScoredAsAnUnknownOne() {
+        train("holdout = 0.3", "id % 20 AS id, 'town ' || CAST(id % 20 AS varchar) AS town, x, y");
+        String risks = """
+        SELECT count(DISTINCT town), count(DISTINCT probabilities[2]) FROM TABLE(predict('judged', TABLE(
+        SELECT town, 0e0 AS x FROM nights WHERE id IN (8, 14, 18) UNION VALUES ('new', 0e0))))""";
+        assertThat(row(sql, risks).values()).containsExactlyInAnyOrder(4L, 1L);
+        sql.run("ALTER MODEL judged REFIT");
+        sql.run("TRAIN MODEL judged FOR 20 ITERATIONS");
+        assertThat(row(sql, risks).values()).containsExactlyInAnyOrder(4L, 1L);
     }
 
     @Test

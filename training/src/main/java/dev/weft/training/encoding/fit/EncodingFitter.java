@@ -31,14 +31,16 @@ public final class EncodingFitter {
     }
 
     private final SourceProfile profile;
+    private final SourceProfile trained;
     private final EncodingOptions options;
     private final CommonValues commonValues;
     private final int knotsMax;
     /** For each column that has a vocabulary, how often its known values occur. */
     private final Map<Integer, Long> knownCounts = new HashMap<>();
 
-    public EncodingFitter(SourceProfile profile, EncodingOptions options, CommonValues commonValues) {
-        this.profile = profile;
+    public EncodingFitter(SplitProfile split, EncodingOptions options, CommonValues commonValues) {
+        this.profile = split.whole();
+        this.trained = split.trained();
         this.options = options;
         this.commonValues = commonValues;
         this.knotsMax = profile.roles().knotsMax();
@@ -113,7 +115,19 @@ public final class EncodingFitter {
     }
 
     private FeatureFitter fitter(int position) {
-        return new FeatureFitter(column(position), profile.summary(position), profile.rows(), options);
+        SourceProfile rows = rowsToFit(position);
+        return new FeatureFitter(column(position), rows.summary(position), rows.rows(), options);
+    }
+
+    /** A feature is fitted to the rows that are trained on, unless they lack it, or a query of all rows must find its common values. */
+    private SourceProfile rowsToFit(int position) {
+        boolean occurs = trained.summary(position).coverage().nulls() < trained.rows();
+        boolean needsLength = column(position).kind() == SourceColumn.Kind.VECTOR;
+        return trained.rows() == 0
+                        || (needsLength && !occurs)
+                        || profile.summary(position).values().overflowed()
+                ? profile
+                : trained;
     }
 
     private Feature feature(int position) {
@@ -135,8 +149,14 @@ public final class EncodingFitter {
     private Vocabulary vocabulary(int position, int limit) {
         Map<String, Long> counts =
                 profile.summary(position).values().counts().orElseGet(() -> commonValues.of(column(position), limit));
-        Vocabulary known = Vocabulary.of(counts, profile.rows(), limit);
-        knownCounts.put(position, known.uses());
+        SourceProfile rows = rowsToFit(position);
+        Vocabulary known =
+                Vocabulary.of(rows.summary(position).values().counts().orElse(counts), rows.rows(), limit);
+        knownCounts.put(
+                position,
+                known.values().stream()
+                        .mapToLong(value -> counts.getOrDefault(value, 0L))
+                        .sum());
         return known;
     }
 

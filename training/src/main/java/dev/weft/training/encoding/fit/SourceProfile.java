@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** What has been seen of a source's columns. Profiles of any parts of the source merge into the same whole. */
 public final class SourceProfile {
@@ -104,10 +106,13 @@ public final class SourceProfile {
                 roles.crossed().stream().map(_ -> new DistinctCount()).toList());
     }
 
-    public void add(RowPage page) {
-        int[] labelled = labelledRows(page);
+    void add(RowPage page, IntPredicate counts) {
+        int[] counted = IntStream.range(0, page.size()).filter(counts).toArray();
+        int[] labelled = Arrays.stream(counted)
+                .filter(row -> !roles.hasLabel() || isLabel(page.column(roles.label()), row))
+                .toArray();
         rows += labelled.length;
-        skippedRows += page.size() - labelled.length;
+        skippedRows += counted.length - labelled.length;
         for (int column = 0; column < summaries.size(); column++) {
             summaries.get(column).coverage().add(roles.columns().get(column).kind(), page.column(column), labelled);
         }
@@ -202,17 +207,6 @@ public final class SourceProfile {
 
     long skippedRows() {
         return skippedRows;
-    }
-
-    private int[] labelledRows(RowPage page) {
-        int[] labelled = new int[page.size()];
-        int count = 0;
-        for (int row = 0; row < page.size(); row++) {
-            if (!roles.hasLabel() || isLabel(page.column(roles.label()), row)) {
-                labelled[count++] = row;
-            }
-        }
-        return Arrays.copyOf(labelled, count);
     }
 
     private boolean isLabel(Cells labels, int row) {

@@ -6,8 +6,11 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.TypeChange;
+import dev.weft.training.version.TrainingRecipe;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What sampling needs from a gateway's SQL engine. It has no way to write. */
 public interface SourceEngine {
@@ -16,6 +19,11 @@ public interface SourceEngine {
     /** See {@link dev.weft.training.input.Feeds#lasting}. */
     default FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
         return source;
+    }
+
+    /** See {@link dev.weft.training.input.Feeds#typeChangeSince}. */
+    default Optional<TypeChange> typeChangeSince(TrainingRecipe last, FrozenQuery today) {
+        return Optional.empty();
     }
 
     List<SourceColumn> columns(FrozenQuery source);

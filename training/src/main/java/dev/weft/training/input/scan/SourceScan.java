@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.order.Window;
@@ -43,10 +44,15 @@ public record SourceScan(String id, Task task) {
         default Optional<CopyNumbering> numbering() {
             return Optional.empty();
         }
+
+        /** Is present if the task tells the sides of a holdout apart. */
+        default Optional<Holdout> holdout() {
+            return numbering().flatMap(CopyNumbering::holdout);
+        }
     }
 
     /** Profiles the columns. */
-    public record Survey(ColumnRoles roles) implements Task {
+    public record Survey(ColumnRoles roles, Optional<Holdout> holdout) implements Task {
         @Override
         public List<String> columns() {
             return roles.columns().stream().map(SourceColumn::name).toList();

@@ -9,10 +9,11 @@ import dev.weft.store.Store;
 import dev.weft.tensor.Span;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.EncodingFitter;
-import dev.weft.training.encoding.fit.SourceProfile;
+import dev.weft.training.encoding.fit.SplitProfile;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
@@ -26,6 +27,8 @@ import dev.weft.training.scoring.Scorers;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.TypeChange;
+import dev.weft.training.version.TrainingRecipe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.ValueLayout;
@@ -80,13 +83,19 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public Fitted fit(FrozenQuery source, EncodingOptions options) {
+    public Optional<TypeChange> typeChangeSince(TrainingRecipe last, FrozenQuery today) {
+        return persistently(() -> sourceEngine.typeChangeSince(last, today));
+    }
+
+    @Override
+    public Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
         ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
         return persistently(() -> {
-            SourceProfile profile = SourceProfile.empty(roles);
+            SplitProfile profile = SplitProfile.empty(roles);
             long start = node.clock().nanos();
-            try (ScanResult scanResult = ScanResult.of(node, sourceEngine, source, new SourceScan.Survey(roles))) {
-                scanResult.forEachReport(SourceProfile.class, (_, part) -> profile.add(part));
+            try (ScanResult scanResult =
+                    ScanResult.of(node, sourceEngine, source, new SourceScan.Survey(roles, holdout))) {
+                scanResult.forEachReport(SplitProfile.class, (_, part) -> profile.add(part));
             }
             double seconds = (node.clock().nanos() - start) / 1e9;
             int cores = node.membership().alive().stream()

@@ -13,7 +13,7 @@ import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.EncodingFitter;
-import dev.weft.training.encoding.fit.SourceProfile;
+import dev.weft.training.encoding.fit.SplitProfile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,8 +118,8 @@ final class DriftMeterTest {
                 true,
                 Optional.empty(),
                 0.01);
-        SourceProfile profile = SourceProfile.empty(ColumnRoles.assign(COLUMNS, options));
-        profile.add(rows);
+        SplitProfile profile = SplitProfile.empty(ColumnRoles.assign(COLUMNS, options));
+        profile.add(rows, Optional.empty());
         return new EncodingFitter(profile, options, (_, _) -> Map.of()).encoding(rows.size());
     }
 

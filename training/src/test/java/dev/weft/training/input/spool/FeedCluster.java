@@ -63,7 +63,8 @@ final class FeedCluster implements AutoCloseable {
                 false,
                 Optional.empty(),
                 0);
-        Encoding encoding = feeds.getFirst().fit(source, options).encoding();
+        Encoding encoding =
+                feeds.getFirst().fit(source, options, Optional.empty()).encoding();
         table.scans = 0;
         return new FeedSpec(source, encoding, 7, batchSize);
     }

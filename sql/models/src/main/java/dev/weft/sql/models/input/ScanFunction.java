@@ -117,8 +117,8 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         SourceScan scan = Json.read(handle.scan(), SourceScan.class);
         List<SourceColumn> columns =
                 handle.input().columns().subList(0, scan.task().columns().size());
-        return Processors.streaming(() ->
-                new Processor(handle, scan.task().numbering(), UserErrors.reported(() -> scanner.open(scan, columns))));
+        return Processors.streaming(
+                () -> new Processor(handle, scan.task(), UserErrors.reported(() -> scanner.open(scan, columns))));
     }
 
     private final class Processor implements TableFunctionDataProcessor {
@@ -130,11 +130,11 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         private long rows;
         private boolean reported;
 
-        Processor(Handle handle, Optional<CopyNumbering> numbering, ScanLane lane) {
-            this.numbering = numbering;
+        Processor(Handle handle, SourceScan.Task task, ScanLane lane) {
+            this.numbering = task.numbering();
             this.handle = handle;
             fetchers = InputColumns.fetchers(handle.stubs(), store);
-            retyping = new Retyping(numbering.flatMap(CopyNumbering::holdout), handle.input());
+            retyping = new Retyping(task.holdout(), handle.input());
             this.lane = lane;
         }
 

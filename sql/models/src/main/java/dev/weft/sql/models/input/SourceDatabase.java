@@ -8,19 +8,24 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.model.Model;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.TypeChange;
+import dev.weft.training.version.TrainingRecipe;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** What training asks of the SQL engine, which is to read its models' sources. */
 final class SourceDatabase implements SourceEngine {
+    private final Store store;
     private final SourceQueries queries;
     private final SourceScans scans;
     private final SourceVocabulary vocabulary;
 
     SourceDatabase(Store store) {
+        this.store = store;
         queries = new SourceQueries(store);
         scans = new SourceScans(queries);
         vocabulary = new SourceVocabulary(queries);
@@ -46,6 +51,16 @@ final class SourceDatabase implements SourceEngine {
     @Override
     public FrozenQuery lasting(FrozenQuery source, SourceQuery written, Lease lease) {
         return queries.lasting(source, written, lease);
+    }
+
+    @Override
+    public Optional<TypeChange> typeChangeSince(TrainingRecipe last, FrozenQuery today) {
+        Model model = last.model();
+        boolean splitsById = model.options().holdout().isPresent()
+                && model.options().encoding().id().isPresent();
+        return splitsById || model.definition().transform().isPresent()
+                ? new TypeChanges(queries, last, model.encoding(store), today).find()
+                : Optional.empty();
     }
 
     @Override

@@ -45,6 +45,10 @@ final class SourceFailures {
             .map(StandardErrorCode::toErrorCode)
             .collect(Collectors.toUnmodifiableSet());
 
+    /** The engine blames its client for these. A scan meets them when it is cancelled, or has stood in a queue for minutes. */
+    private static final Set<ErrorCode> ENDED_FROM_OUTSIDE =
+            Set.of(StandardErrorCode.USER_CANCELED.toErrorCode(), StandardErrorCode.ABANDONED_QUERY.toErrorCode());
+
     /** What a node that is stopping or overloaded throws in a query, besides what it throws in any work. */
     private static final List<Class<? extends Throwable>> OF_A_TROUBLED_NODE = List.of(
             RejectedExecutionException.class,
@@ -63,7 +67,7 @@ final class SourceFailures {
         if (code.equals(StandardErrorCode.GENERIC_USER_ERROR.toErrorCode())) {
             return new FeedException(failure.getRawMessage(), failure);
         }
-        if (code.getType() == ErrorType.USER_ERROR && !code.equals(StandardErrorCode.USER_CANCELED.toErrorCode())) {
+        if (code.getType() == ErrorType.USER_ERROR && !ENDED_FROM_OUTSIDE.contains(code)) {
             return new FeedException("The model's query failed: " + failure.getRawMessage(), failure);
         }
 

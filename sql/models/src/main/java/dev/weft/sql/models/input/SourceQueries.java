@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,24 @@ final class SourceQueries {
                 .stream()
                 .map(column -> InputColumns.describe(column.getName(), column.getType()))
                 .toList();
+    }
+
+    /** The types that a model's own query had for one job. Those over attached tables were recorded, since the tables may be gone. */
+    Map<String, String> typesOf(FrozenQuery written) {
+        return AttachedSource.of(written, store)
+                .map(attached -> {
+                    Map<String, String> types = types(List.of());
+                    attached.columns().forEach(column -> types.put(column.name(), column.type()));
+                    return types;
+                })
+                .orElseGet(() -> types(columns(written)));
+    }
+
+    /** By name, in any case. */
+    static Map<String, String> types(List<SourceColumn> columns) {
+        Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        columns.forEach(column -> types.put(column.name(), column.type()));
+        return types;
     }
 
     long storedRows(FrozenQuery source) {

@@ -30,6 +30,7 @@ import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
@@ -94,16 +95,21 @@ record ChangingStatements(
 
             Encoding old = seen.encoding(store);
             EncodingOptions encodingOptions = redefined.apply(seen).options().encoding();
-            Feeds.Fitted fitted = fit(frozen, encodingOptions, old);
+            boolean trained = Versions.latest(change.snapshot(), seen).isPresent();
+            List<String> retyped = trained ? alteredByTypes(change.snapshot(), seen, frozen.running(query)) : List.of();
+            Feeds.Fitted fitted = fit(
+                    frozen,
+                    encodingOptions,
+                    old,
+                    trained ? Holdout.of(old) : seen.options().holdout());
             Optional<Set<String>> rederived = new Derivations(sources.engine().queries(), frozen)
-                    .changedBetween(seen.definition(), redefined.apply(seen).definition());
+                    .changedBetween(seen.definition(), redefined.apply(seen).definition(), retyped);
             var merged = new Refit(
                     old,
                     fitted.encoding(),
                     encodingOptions.maskRate(),
                     rederived,
                     seen.options().network().isPresent());
-            boolean trained = Versions.latest(change.snapshot(), seen).isPresent();
             List<String> changes = new ArrayList<>(inWords(merged.changes()));
             Encoding encoding = trained
                     ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), frozen, changes::add)
@@ -138,6 +144,18 @@ record ChangingStatements(
                     inputs,
                     changes);
         }
+    }
+
+    /** The columns that new types in the query give other values. An id may not be among them. */
+    private List<String> alteredByTypes(Snapshot snapshot, Model model, FrozenQuery query) {
+        TrainingRecipe last = Versions.recipeOf(
+                snapshot, model, Versions.latest(snapshot, model).orElseThrow());
+        Optional<TypeChange> change = sources.feeds().typeChangeSince(last, query);
+        if (change.filter(TypeChange::movesRows).isPresent()
+                && model.options().encoding().id().isPresent()) {
+            throw ModelException.invalid("%s", change.get().refusal(true));
+        }
+        return change.map(TypeChange::altered).orElse(List.of());
     }
 
     /** Goes on splitting the rows by the columns that have done so, and in the types that those had, if it can. */
@@ -184,8 +202,8 @@ record ChangingStatements(
     }
 
     /** A category stays one even if it has by now so many values that a new model would embed it. That takes a second scan. */
-    private Feeds.Fitted fit(FrozenQuery source, EncodingOptions options, Encoding old) {
-        Feeds.Fitted fitted = sources.feeds().fit(source, options);
+    private Feeds.Fitted fit(FrozenQuery source, EncodingOptions options, Encoding old, Optional<Holdout> holdout) {
+        Feeds.Fitted fitted = sources.feeds().fit(source, options, holdout);
         List<String> embedded = fitted.encoding().embedded().stream()
                 .map(Feature::column)
                 .filter(column -> options.inputs().embed().stream().anyMatch(column::equalsIgnoreCase)
@@ -195,7 +213,7 @@ record ChangingStatements(
                 .toList();
         return embedded.size() == fitted.encoding().embedded().size()
                 ? fitted
-                : sources.feeds().fit(source, options.embeddingOnly(embedded));
+                : sources.feeds().fit(source, options.embeddingOnly(embedded), holdout);
     }
 
     List<List<Object>> promote(ModelStatement.PromoteModel promote, Command.Context context) {

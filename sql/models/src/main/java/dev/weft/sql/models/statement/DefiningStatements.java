@@ -115,7 +115,11 @@ final class DefiningStatements {
             return List.of();
         }
         FrozenQuery frozen = sources.freeze(definition, before, Optional.of(create.query()));
-        Feeds.Fitted fitted = sources.feeds().fit(frozen, definition.options().encoding());
+        Feeds.Fitted fitted = sources.feeds()
+                .fit(
+                        frozen,
+                        definition.options().encoding(),
+                        definition.options().holdout());
         Encoding found =
                 create.options().containsKey("task") ? fitted.encoding() : NumericLabels.checked(fitted.encoding());
         Encoding encoding = found.holdingOut(definition.options().holdout().map(split -> split.firstOf(found)));

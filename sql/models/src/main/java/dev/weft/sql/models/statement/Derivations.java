@@ -24,9 +24,12 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
     /**
      * The columns of both that differ in some row of the new query, by their names in any case. That takes a scan. It is not known if the
      * old TRANSFORM fails on those rows.
+     *
+     * @param retyped those that differ already, since the query has other types
      */
-    Optional<Set<String>> changedBetween(ModelDefinition old, ModelDefinition next) {
+    Optional<Set<String>> changedBetween(ModelDefinition old, ModelDefinition next, List<String> retyped) {
         Set<String> changed = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        changed.addAll(retyped);
         try {
             if (!old.transform().equals(next.transform())) {
                 changed.addAll(differing(

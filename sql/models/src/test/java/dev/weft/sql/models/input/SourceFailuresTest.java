@@ -1,5 +1,6 @@
 package dev.weft.sql.models.input;
 
+import static io.trino.spi.StandardErrorCode.ABANDONED_QUERY;
 import static io.trino.spi.StandardErrorCode.DIVISION_BY_ZERO;
 import static io.trino.spi.StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT;
 import static io.trino.spi.StandardErrorCode.GENERIC_INTERNAL_ERROR;
@@ -31,6 +32,7 @@ final class SourceFailuresTest {
         RemoteFailure cause = RemoteFailure.of(new IllegalStateException());
         assertThat(diagnosis(DIVISION_BY_ZERO, cause).outlook()).isEqualTo(Outlook.FINAL);
         assertThat(diagnosis(EXCEEDED_LOCAL_MEMORY_LIMIT, cause).outlook()).isEqualTo(Outlook.SUSPECT);
+        assertThat(diagnosis(ABANDONED_QUERY, cause).outlook()).isEqualTo(Outlook.PASSING);
         assertThat(diagnosis(REMOTE_HOST_GONE, cause).outlook()).isEqualTo(Outlook.PASSING);
     }
 

@@ -12,6 +12,7 @@ import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
@@ -65,7 +66,7 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
-    public Fitted fit(FrozenQuery source, EncodingOptions options) {
+    public Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
         throw new UnsupportedOperationException();
     }
 
@@ -79,6 +80,9 @@ public final class ToyFeeds implements Feeds {
 
             private final Map<Spool, OpenLease> leases = new HashMap<>();
             private boolean closed;
+
+            /** A search's feed is released by rows, while its trials read batches. */
+            private int rowsInBatch = 1;
 
             @Override
             public Spool spool(long from, long until) {
@@ -105,7 +109,8 @@ public final class ToyFeeds implements Feeds {
 
             @Override
             public Spool spool(int batchSize, long from, long until) {
-                throw new UnsupportedOperationException("Nothing is searched in a simulation");
+                rowsInBatch = batchSize;
+                return spool(from, until);
             }
 
             @Override
@@ -121,7 +126,7 @@ public final class ToyFeeds implements Feeds {
             @Override
             public void releaseBefore(long iteration) {
                 leases.keySet().stream()
-                        .filter(spool -> spool.lastIteration() < iteration)
+                        .filter(spool -> spool.lastIteration() * rowsInBatch < iteration)
                         .toList()
                         .forEach(this::discard);
             }

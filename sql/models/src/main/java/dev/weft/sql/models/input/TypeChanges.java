@@ -1,0 +1,220 @@
+package dev.weft.sql.models.input;
+
+import static dev.weft.sql.models.input.SourceStatements.quoted;
+
+import dev.weft.store.LostFileException;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.FittedTypes;
+import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.LostSource;
+import dev.weft.training.input.SuspectFailure;
+import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.TypeChange;
+import dev.weft.training.version.TrainingRecipe;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds out whether the new types of a query's columns alter what a model reads. It derives the model's columns twice from the same
+ * rows, once in the old types and once in the new, and compares summaries of the two.
+ */
+final class TypeChanges {
+    /** A number that decides no side may move by this share of its deviation, since another type rounds otherwise. */
+    private static final double ROUNDING = 0.01;
+
+    private final SourceQueries queries;
+    private final TrainingRecipe last;
+    private final Encoding encoding;
+    private final FrozenQuery today;
+    private final Optional<String> transform;
+    private final List<String> deciding;
+
+    /** @param today the model's own query, without its TRANSFORM */
+    TypeChanges(SourceQueries queries, TrainingRecipe last, Encoding encoding, FrozenQuery today) {
+        this.queries = queries;
+        this.last = last;
+        this.encoding = encoding;
+        this.today = today;
+        transform = last.model().definition().transform();
+        deciding = Holdout.decidingColumns(encoding);
+    }
+
+    Optional<TypeChange> find() {
+        FrozenQuery before = last.source()
+                .running(last.model().definition().source().runAs(today.query().user()));
+        List<Column> columns = paired(knownTypesOf(before), queries.columns(today));
+        // Without a TRANSFORM, Retyping gives every value its old hash, unless that was of a text's spelling.
+        List<Column> changed = columns.stream()
+                .filter(column -> transform.isPresent() ? column.hasChanged() : column.wasSpelled() && decides(column))
+                .toList();
+        if (changed.isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> altered =
+                alteredIn(before, columns, Column::inNewType).orElseGet(() -> alteredInTodaysRows(columns));
+        String cause = changed.stream()
+                .map(column -> "'%s' was %s and is now %s".formatted(column.name(), column.was, column.now.type()))
+                .collect(Collectors.joining(", "));
+        return Optional.of(new TypeChange(cause, altered, altered.stream().anyMatch(this::decides)))
+                .filter(_ -> !altered.isEmpty());
+    }
+
+    /** A model's owner may have lost the right to the tables that it read before. */
+    private Map<String, String> knownTypesOf(FrozenQuery before) {
+        try {
+            return queries.typesOf(before);
+        } catch (FeedException | LostSource | LostFileException _) {
+            return Map.of();
+        }
+    }
+
+    /** Today's rows do not tell how a text was spelled, so no side may depend on one. */
+    private List<String> alteredInTodaysRows(List<Column> inputs) {
+        Stream<String> spelled = inputs.stream().anyMatch(Column::wasSpelled)
+                ? alteredIn(today, inputs, Column::withoutSpelling).orElse(List.of()).stream()
+                        .filter(this::decides)
+                : Stream.empty();
+        return Stream.concat(spelled, alteredIn(today, inputs, Column::inNewType).orElse(List.of()).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Is empty if these rows cannot tell: an attached table may no longer have them, and the TRANSFORM may suit only one of the types. */
+    private Optional<List<String>> alteredIn(FrozenQuery rows, List<Column> inputs, Function<Column, String> changed) {
+        FrozenQuery old = derived(rows, inputs, Column::inOldType);
+        FrozenQuery next = derived(rows, inputs, changed);
+        try {
+            List<Column> read = paired(SourceQueries.types(queries.columns(old)), queries.columns(next)).stream()
+                    .filter(this::isRead)
+                    .toList();
+            if (read.isEmpty()) {
+                return Optional.of(List.of());
+            }
+            List<Object> was = summaries(old, read, column -> quoted(column.name()));
+            List<Object> now = summaries(next, read, Column::asHashed);
+            return Optional.of(IntStream.range(0, read.size())
+                    .filter(position -> !areAlike(was.get(position), now.get(position)))
+                    .mapToObj(position -> read.get(position).name())
+                    .toList());
+        } catch (FeedException | LostSource | SuspectFailure _) {
+            return Optional.empty();
+        }
+    }
+
+    /** The encoding itself refuses a feature or a label that has become another kind of value. */
+    private boolean isRead(Column column) {
+        return encoding.id()
+                        .filter(id -> id.column().equalsIgnoreCase(column.name()))
+                        .isPresent()
+                || (encoding.columns().stream().anyMatch(column.name()::equalsIgnoreCase)
+                        && FittedTypes.readsAs(column.now.type(), column.was));
+    }
+
+    private boolean decides(Column column) {
+        return decides(column.name());
+    }
+
+    private boolean decides(String column) {
+        return deciding.stream().anyMatch(column::equalsIgnoreCase);
+    }
+
+    private FrozenQuery derived(FrozenQuery rows, List<Column> inputs, Function<Column, String> value) {
+        String typed = inputs.stream()
+                .map(column -> value.apply(column) + " AS " + quoted(column.name()))
+                .collect(Collectors.joining(", "));
+        List<String> names =
+                queries.columns(rows).stream().map(SourceColumn::name).toList();
+        return rows.running(rows.query()
+                .withSql("SELECT %s\nFROM (SELECT %s FROM (\n%s\n) AS source(%s))"
+                        .formatted(transform.orElse("*"), typed, rows.query().sql(), quoted(names))));
+    }
+
+    private List<Object> summaries(FrozenQuery rows, List<Column> columns, Function<Column, String> exactValue) {
+        String summaries = columns.stream()
+                .map(column -> column.now.kind() == SourceColumn.Kind.NUMBER && !decides(column)
+                        ? "ARRAY[avg(%1$s) FILTER (WHERE is_finite(%1$s)), stddev_pop(%1$s) FILTER (WHERE is_finite(%1$s))]"
+                                .formatted("CAST(%s AS double)".formatted(quoted(column.name())))
+                        : "to_hex(checksum(%s))".formatted(exactValue.apply(column)))
+                .collect(Collectors.joining(", "));
+        return queries.rows(
+                        rows,
+                        "SELECT %s FROM (\n%s\n)"
+                                .formatted(summaries, rows.query().sql()))
+                .getFirst();
+    }
+
+    private static boolean areAlike(Object was, Object now) {
+        if (was instanceof List<?> old
+                && now instanceof List<?> next
+                && old.get(1) instanceof Double deviation
+                && next.get(1) instanceof Double nextDeviation) {
+            double mean = (Double) old.getFirst();
+            return Math.abs((Double) next.getFirst() - mean) + Math.abs(nextDeviation - deviation)
+                    <= ROUNDING * deviation + Math.ulp((float) mean);
+        }
+        return Objects.equals(was, now);
+    }
+
+    private static List<Column> paired(Map<String, String> oldTypes, List<SourceColumn> columns) {
+        return columns.stream()
+                .flatMap(now -> Optional.ofNullable(oldTypes.get(now.name())).map(was -> new Column(was, now)).stream())
+                .toList();
+    }
+
+    private record Column(String was, SourceColumn now) {
+        String name() {
+            return now.name();
+        }
+
+        boolean hasChanged() {
+            return !unbounded(was).equals(unbounded(now.type())) && !(was + now.type()).contains("unknown");
+        }
+
+        boolean wasSpelled() {
+            return isText(was) && hasChanged() && !isText(now.type());
+        }
+
+        String inOldType() {
+            return cast(quoted(name()), was);
+        }
+
+        String withoutSpelling() {
+            return wasSpelled() ? cast("NULL", was) : inOldType();
+        }
+
+        String inNewType() {
+            return cast(inOldType(), now.type());
+        }
+
+        /** Brings a value back to its old type, as {@link dev.weft.sql.models.input.cells.Retyping} does. */
+        String asHashed() {
+            if (!hasChanged() || now.kind() != SourceColumn.Kind.NUMBER || was.matches("real|double")) {
+                return inOldType();
+            }
+            return isText(was)
+                    ? "regexp_replace(CAST(%s AS varchar), '\\.?0*$')"
+                            .formatted(cast(quoted(name()), "decimal(38, 12)"))
+                    : "IF(%s = %s, %s)".formatted(inNewType(), quoted(name()), inOldType());
+        }
+
+        private String cast(String value, String type) {
+            return hasChanged() ? "TRY_CAST(%s AS %s)".formatted(value, unbounded(type)) : value;
+        }
+
+        private static boolean isText(String type) {
+            return type.matches("(var)?char\\b.*");
+        }
+
+        private static String unbounded(String type) {
+            return type.replaceAll("varchar\\(\\d+\\)", "varchar");
+        }
+    }
+}
