@@ -1,21 +1,16 @@
-# `STOP TRAINING` drops the iterations since the last commit if a scan for held-out rows outlasts it
+# `STOP TRAINING` dropped the iterations since the last commit if a scan for held-out rows outlasted it
 
 - **Area:** jobs
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** a reviewer, in a second look at another fix
 - **Reproduction:** none
-- **Test:** `JobEndingTest.aStopDuringALongScanForHeldOutRowsLosesNoIteration`
-- **Known issue:** `STOP TRAINING` during a scan for held-out rows that takes over 15 s more ends the job at its last committed version, and drops the iterations since. To keep them, stop the job once `system.jobs` no longer shows "scoring the held-out rows".
+- **Test:** `JobEndingTest.aJobThatMustEndDuringALongScanForHeldOutRowsLosesNoIteration`, `StuckWorkTest.aStopEndsAJobWhoseFirstCheckNeverEnds`, `TrainingSimulationTest`
 
-**How it showed.** By reading, and then in the test. A stop promises to lose nothing. No committed version is at risk, and the same job computes the same iterations again.
+**How it showed.** By reading, and then in the tests. A stop promises to lose nothing.
 
-**Cause.** A version at which a check is due is scored before it is committed, and no later one can be committed before it. A stop [gives such a scan 15 s](stop-waited-for-a-scan-of-held-out-rows.md), and then ends the job at its last committed version.
-The scan is that of a job's first check, or of every check if `holdout_rows` is 0.
+**Cause.** A version was scored before it was committed. A stop [gives such a scan 15 s](stop-waited-for-a-scan-of-held-out-rows.md), and then ended the job at its last committed version.
 
-**Fix.** None yet, and neither way was built. Waiting for the scan would bring back the stop that takes an hour. Committing the version unscored would let a stop change where training ends early, which is promised to depend on the definition and the rows alone,
-unless the next job made up for the check before it went on. That needs a version's verdict to be recorded after the version, and is the fix that is left to try.
-We read through what it would change. `VersionCommitter` puts the loss into the version's history and its `HoldoutTrend` into its record, and neither can be amended. The next job would have to check its first version on the stopped job's rows, which are no longer kept for it,
-and a clone or a restore of that version would owe the check too. Without `patience` no verdict hangs on the check, but the best version and the history would still depend on the stop. None of this is a small change, so none was made.
+**Fix.** The job now skips the check and commits all that it has. With `patience`, [the next job makes up the skipped checks](../skipped-checks.md) before it trains.
 
-**Cost.** None.
+**Cost.** `history` has no held-out loss for a skipped check. A job waits at a check at which its patience may run out, which with `patience = 1` is each. `Version` has a further field, which is stored only if it is not empty.

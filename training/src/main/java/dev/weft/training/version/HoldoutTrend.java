@@ -18,6 +18,19 @@ public record HoldoutTrend(
         return new HoldoutTrend(checkedVersion, loss, bestVersion, Float.MAX_VALUE, setbacks, stopped);
     }
 
+    /**
+     * The first version at which patience can run out.
+     *
+     * @param owed how many checks up to the committed version are still to be made
+     */
+    public static long earliestStop(Optional<HoldoutTrend> trend, long committed, int owed, ValidationOptions rules) {
+        long checksLeft =
+                (long) rules.patience() - trend.map(HoldoutTrend::setbacks).orElse(-1) - owed;
+        return rules.patience() == 0
+                ? Long.MAX_VALUE
+                : (Math.max(0, committed) / rules.every() + checksLeft) * rules.every();
+    }
+
     public static HoldoutTrend after(Optional<HoldoutTrend> before, long version, float loss, ValidationOptions rules) {
         if (before.isEmpty() || loss < before.get().bestLoss - rules.minDelta()) {
             return new HoldoutTrend(version, loss, version, loss, 0, false);

@@ -1,6 +1,7 @@
 package dev.weft.training.version;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoredFile;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  * @param heldOut empty until its job has drawn held-out rows
  * @param origin present if no iteration made it, because it was restored, cloned, reshaped or taken from a trial
  * @param endsJob whether a job ended with it. A restore, a clone and an import each count as a job
+ * @param unchecked the versions up to this one whose checks its job had no time for, and on which early stopping depends
  */
 public record Version(
         long number,
@@ -39,7 +41,8 @@ public record Version(
         Optional<HeldOut> heldOut,
         Optional<Origin> origin,
         boolean endsJob,
-        Standing standing) {
+        Standing standing,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> unchecked) {
     /** Stands in for the job of a version that a statement has imported, restored or cloned. */
     public static final long NO_JOB = 0;
 
@@ -77,6 +80,7 @@ public record Version(
 
     public Version {
         standing = Objects.requireNonNullElse(standing, Standing.NONE);
+        unchecked = List.copyOf(Objects.requireNonNullElse(unchecked, List.of()));
         if (number == 0 && job != NO_JOB) {
             standing = standing.withFlaw(Optional.of(Standing.Flaw.UNTRAINED));
         }
@@ -105,7 +109,8 @@ public record Version(
                 Optional.empty(),
                 Optional.empty(),
                 false,
-                Standing.NONE);
+                Standing.NONE,
+                List.of());
     }
 
     /** The record of a version whose parts and manifest are synced, as of now. */
@@ -180,6 +185,10 @@ public record Version(
         });
     }
 
+    public Version owing(List<Long> checks) {
+        return changed(copy -> copy.unchecked = checks);
+    }
+
     public Version judged(UnaryOperator<Standing> change) {
         return changed(copy -> copy.standing = change.apply(standing));
     }
@@ -206,6 +215,7 @@ public record Version(
             copy.number = newNumber;
             copy.job = newJob;
             copy.trend = Optional.empty();
+            copy.unchecked = List.of();
             copy.origin = Optional.of(new Origin(fromModel, number, kind));
             copy.endsJob = true;
         });
@@ -253,7 +263,8 @@ public record Version(
                 copy.heldOut,
                 copy.origin,
                 copy.endsJob,
-                copy.standing);
+                copy.standing,
+                copy.unchecked);
     }
 
     /** The fields in which a copy of this record may differ.  */
@@ -271,5 +282,6 @@ public record Version(
         Optional<Origin> origin = origin();
         boolean endsJob = endsJob();
         Standing standing = standing();
+        List<Long> unchecked = unchecked();
     }
 }

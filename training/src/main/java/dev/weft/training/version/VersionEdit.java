@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -125,12 +126,21 @@ public final class VersionEdit {
     }
 
     public Transaction.Builder apply() {
+        return apply(this::kept);
+    }
+
+    /** Leaves it to the next change to let versions go. */
+    public Transaction.Builder applyKeepingAll() {
+        return apply(versions::keySet);
+    }
+
+    private Transaction.Builder apply(Supplier<Set<Long>> keeping) {
         Versions.requireUnchanged(transaction, model);
         transaction.requireUnchanged(Tags.key(model)).requireUnchanged(Versions.holdKey(model));
         if (versions.isEmpty()) {
             return transaction;
         }
-        Set<Long> kept = kept();
+        Set<Long> kept = keeping.get();
         tags = tags.ofOnly(kept);
         if (!snapshot.get(Tags.key(model), Tags.class).equals(Optional.of(tags))) {
             transaction.put(Tags.key(model), tags);
@@ -169,6 +179,7 @@ public final class VersionEdit {
                 .flatMap(some -> some)
                 .forEach(version -> kept.add(version.number()));
         versions.lastEntry().getValue().trend().ifPresent(trend -> kept.add(trend.bestVersion()));
+        kept.addAll(versions.lastEntry().getValue().unchecked());
         kept.retainAll(versions.keySet());
         return kept;
     }

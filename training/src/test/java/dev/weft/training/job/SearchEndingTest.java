@@ -152,6 +152,18 @@ final class SearchEndingTest {
     }
 
     @Test
+    void aTimedSearchThatHasTimeLeftComputesItsLostLeaderAgain() throws Exception {
+        staged.lose(
+                staged.search(new TrainRequest.For(Duration.ofHours(1)), 0.5f).getFirst());
+        staged.drive(1);
+        Job repeat = staged.awaitJobOfSearch();
+        assertThat(repeat.terms().target()).hasValue(5);
+        staged.endAt(repeat, 5, 0.5f);
+
+        assertThat(staged.awaitEnd().published()).isTrue();
+    }
+
+    @Test
     void aStopWhileTheLeaderIsRepeatedNamesTheLoss() throws Exception {
         staged.search(UNTIMED, 0.5f, 0.6f).forEach(staged::lose);
         staged.drive(1);

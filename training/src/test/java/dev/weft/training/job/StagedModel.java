@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -18,7 +19,10 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.input.Feed;
+import dev.weft.training.input.Feeds;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.protocol.Capacity;
 import dev.weft.training.job.protocol.RunId;
@@ -66,12 +70,28 @@ import java.util.stream.Stream;
 final class StagedModel implements Validator, AutoCloseable {
     private static final SourceQuery QUERY = new SourceQuery("SELECT 1", "weft", "main", "test");
 
+    private static final Encoding ENCODING = new Encoding(
+            List.of(),
+            Optional.empty(),
+            Optional.empty(),
+            1,
+            0,
+            0,
+            Optional.empty(),
+            0,
+            List.of(),
+            Optional.empty(),
+            true,
+            List.of(),
+            0);
+
     final MemoryCluster cluster = new MemoryCluster();
     final List<ClusterNode> nodes = Stream.generate(cluster::addNode).limit(4).toList();
     final ClusterNode gateway = nodes.getFirst();
     final ClusterPlanner planner = new ClusterPlanner(gateway.membership(), gateway.catalog());
     final Store store;
     final Model model;
+    volatile Runnable whileSampling = () -> {};
     volatile Runnable whileJudging = () -> {};
 
     private final Path directory;
@@ -88,7 +108,7 @@ final class StagedModel implements Validator, AutoCloseable {
         nodes.forEach(node -> offer(node, 1L << 28));
         store = stores.getFirst();
         open = store.openLease("test");
-        rows = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.allocate(1))
+        rows = store.write(open.lease(), CopyPlacement.table(), ByteBuffer.wrap(Json.toBytes(ENCODING)))
                 .ref();
         Map<String, Object> options = Map.of("label", "y", "holdout", 0.1, "hidden", List.of(8L));
         model = new Model(
@@ -130,12 +150,16 @@ final class StagedModel implements Validator, AutoCloseable {
                 .contains(JobFinisher.Outcome.ENDED);
     }
 
-    /** Begins a search, and takes its trials through the first round, to version 5 and the given losses. */
-    List<Version> search(TrainRequest.Extent extent, float... losses) {
-        Search search = Search.of(IntStream.rangeClosed(1, losses.length)
+    void beginSearch(TrainRequest.Extent extent, int trials) {
+        Search search = Search.of(IntStream.rangeClosed(1, trials)
                 .mapToObj(number -> Trial.of(number, Map.of("hidden", List.of(number)), Trial.State.WAITING))
                 .toList());
         submit(extent, job -> job.searching(search, job.recipe().orElseThrow()));
+    }
+
+    /** Begins a search, and takes its trials through the first round, to version 5 and the given losses. */
+    List<Version> search(TrainRequest.Extent extent, float... losses) {
+        beginSearch(extent, losses.length);
         update(snapshot -> Searches.noteHeldOut(snapshot, job(), rows).build());
         while (jobsOfSearch().size() < losses.length) {
             update(snapshot -> Searches.next(snapshot, job(), Instant.now(), UnaryOperator.identity())
@@ -205,7 +229,7 @@ final class StagedModel implements Validator, AutoCloseable {
     }
 
     /** Lets the real driver go on with the search, on a clock that runs so many times too fast. */
-    void drive(int pace) {
+    SearchDriver drive(int pace) {
         long start = System.nanoTime();
         Clock fast = new Clock() {
             @Override
@@ -221,7 +245,15 @@ final class StagedModel implements Validator, AutoCloseable {
         ClusterNode hurried = Reflection.newProxy(
                 ClusterNode.class,
                 (_, method, arguments) -> method.getName().equals("clock") ? fast : method.invoke(gateway, arguments));
-        drivers.add(new SearchDriver(hurried, store, null, this, planner, job()));
+        Feed feed = Reflection.newProxy(Feed.class, (_, method, _) -> {
+            if (method.getName().equals("spool")) {
+                whileSampling.run();
+            }
+            return null;
+        });
+        drivers.add(new SearchDriver(
+                hurried, store, Reflection.newProxy(Feeds.class, (_, _, _) -> feed), this, planner, job()));
+        return drivers.getLast();
     }
 
     void stop() {

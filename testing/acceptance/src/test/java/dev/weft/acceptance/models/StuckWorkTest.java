@@ -92,9 +92,12 @@ final class StuckWorkTest {
 
     @Test
     void anIntervalEndsAJobWhoseScanNeverEndsAndCancelsTheScan() {
-        createWithEndlessSource("timed");
+        createWithEndlessSource("timed", "");
+        createWithEndlessSource("timed_search", ", holdout = 0.1");
         sql.execute("TRAIN MODEL timed FOR INTERVAL '1' SECOND WITH (wait = false)");
+        sql.execute("TRAIN MODEL timed_search FOR INTERVAL '1' SECOND SEARCH WITH (wait = false)");
         assertThat(awaitEnd("timed")).containsEntry("state", "finished");
+        assertThat(awaitEnd("timed_search")).containsEntry("state", "finished");
         awaitNoScan();
     }
 
@@ -132,6 +135,7 @@ final class StuckWorkTest {
         awaitJob(
                 sql, "pondering", "at its first check", job -> "scoring the held-out rows".equals(job.get("activity")));
         stopUnpublished("pondering");
+        assertThat(sql.longValue("SELECT max(version) FROM pondering.versions")).isGreaterThanOrEqualTo(5);
     }
 
     private static void stopUnpublished(String model) {
@@ -146,7 +150,7 @@ final class StuckWorkTest {
 
     @Test
     void aScheduleThatCountsForEverSaysSoHoldsUpNoOtherAndEndsWhenItIsDropped() {
-        createWithEndlessSource("heavy");
+        createWithEndlessSource("heavy", "");
         create("light", "", "SELECT * FROM examples");
         sql.execute("ALTER MODEL heavy SET SCHEDULE '* * * * * *' FOR 1 EPOCH");
         assertThat(awaitInSchedule("heavy", LATE_BECAUSE)).contains("being counted");
@@ -188,9 +192,9 @@ final class StuckWorkTest {
                 .formatted(model, options, source));
     }
 
-    private static void createWithEndlessSource(String model) {
+    private static void createWithEndlessSource(String model, String options) {
         sql.execute("CREATE TABLE %s_dial AS SELECT BIGINT '1' AS n".formatted(model));
-        create(model, "", """
+        create(model, options, """
                 SELECT examples.*, (SELECT count(*) FROM %1$s_dial a, %1$s_dial b, %1$s_dial c WHERE (a.n + b.n + c.n) %% 7 = 3) AS extra
                 FROM examples""".formatted(model));
         sql.execute("INSERT INTO %s_dial SELECT n FROM UNNEST(sequence(1, 10000)) t(n)".formatted(model));

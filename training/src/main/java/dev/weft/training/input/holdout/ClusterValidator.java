@@ -2,16 +2,13 @@ package dev.weft.training.input.holdout;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.UnknownFormat;
-import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.store.CopyPlacement;
@@ -36,7 +33,9 @@ import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelOptions;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
@@ -50,7 +49,6 @@ import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,7 +66,6 @@ public final class ClusterValidator implements Validator {
     /** A first scan looks among this many times the rows that it wants. */
     private static final double FIRST_SCAN_SURPLUS = 2;
 
-    private static final int FILES_AT_ONCE = 512;
     private static final int FILES_READ_AT_ONCE = 8;
     private static final Duration SCORING_TIMEOUT = Duration.ofMinutes(30);
 
@@ -112,12 +109,14 @@ public final class ClusterValidator implements Validator {
     private final Store store;
     private final Scorers scorers;
     private final SourceEngine sourceEngine;
+    private final CheckDealer dealer;
 
     public ClusterValidator(ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine) {
         this.node = node;
         this.store = store;
         this.scorers = scorers;
         this.sourceEngine = sourceEngine;
+        this.dealer = new CheckDealer(node.membership());
         node.rpc().handle(SCORE, this::scoreOnOwnThreads);
     }
 
@@ -255,35 +254,19 @@ public final class ClusterValidator implements Validator {
         return contents;
     }
 
-    /** A file is small beside the work of scoring it, so an even deal matters more than who holds it. */
     private List<Total> scoreAll(List<Scoring> scorings) {
-        Iterator<Member> dealt = Iterators.cycle(scoringNodes(node.membership()));
         List<Total> totals = new CopyOnWriteArrayList<>();
         AtomicLong lastAnswer = new AtomicLong(node.clock().nanos());
         try (var _ = ProgressWatch.follow(() -> new ProgressWatch.Reading(
                 Math.min(node.clock().nanos(), lastAnswer.get() + USUAL_SILENCE_MAX.toNanos()),
                 "the nodes that score the held-out rows",
                 false))) {
-            for (List<Scoring> some : Lists.partition(scorings, FILES_AT_ONCE)) {
-                List<Runnable> calls = new ArrayList<>();
-                for (Scoring scoring : some) {
-                    Optional<Member> scorer = Optional.ofNullable(Iterators.getNext(dealt, null));
-                    calls.add(() -> {
-                        totals.add(scoreOn(scorer, scoring));
-                        lastAnswer.set(node.clock().nanos());
-                    });
-                }
-                FanOut.run(calls, Runnable::run);
-            }
+            dealer.deal(scorings, (scorer, scoring) -> {
+                totals.add(scoreOn(scorer, scoring));
+                lastAnswer.set(node.clock().nanos());
+            });
         }
         return totals;
-    }
-
-    /** A check lasts as long as its slowest file, and a job's commits wait for it. */
-    static List<Member> scoringNodes(Membership membership) {
-        return membership.preferFitFor(
-                Duty.QUERIES,
-                membership.alive().stream().filter(Member::computes).toList());
     }
 
     /** The file's holders stand in for a node that cannot be reached. */
@@ -302,6 +285,9 @@ public final class ClusterValidator implements Validator {
         try {
             return scorers.threads().submit(() -> scoreHere(scoring)).get();
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof ModelException refusal && Loans.isForNow(refusal)) {
+                throw new CheckDealer.NodeIsFull(refusal);
+            }
             Throwables.throwIfUnchecked(e.getCause());
             throw new IllegalStateException(e.getCause());
         }

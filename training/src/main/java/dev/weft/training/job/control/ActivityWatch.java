@@ -1,10 +1,18 @@
 package dev.weft.training.job.control;
 
+import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Interrupts;
 import dev.weft.cluster.base.ProgressWatch;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +24,8 @@ public final class ActivityWatch {
 
     /** The time between two looks at a query, since reading its statistics is not free. */
     static final Duration LOOK_GAP = Duration.ofSeconds(2);
+
+    private static final long ASKING_GAP_MILLIS = 100;
 
     private final Clock clock;
     private final WatchedTime watchedTime;
@@ -34,6 +44,32 @@ public final class ActivityWatch {
 
     public <T> T during(Supplier<T> work) {
         return progress.during(work);
+    }
+
+    /** Does the work on a thread of its own. Returns nothing if it was given up, and so cancelled. */
+    public <T> Optional<T> duringUnless(BooleanSupplier givenUp, Supplier<T> work) {
+        var task = new FutureTask<>(() -> during(work));
+        Thread.ofPlatform().daemon().name("job-judging").start(task);
+        try {
+            do {
+                try {
+                    return Optional.of(task.get(ASKING_GAP_MILLIS, TimeUnit.MILLISECONDS));
+                } catch (TimeoutException _) {
+                    // It is time to ask again.
+                }
+            } while (!givenUp.getAsBoolean());
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(task.exceptionNow());
+            throw new IllegalStateException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The job is no longer driven here");
+        } finally {
+            if (!task.isDone()) {
+                Interrupts.sendWithoutWaitingForDisks(() -> task.cancel(true));
+            }
+        }
     }
 
     /** Looks at what the job is busy with. One thread calls this, several times a second. */

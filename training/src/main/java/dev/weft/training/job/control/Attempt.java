@@ -36,6 +36,7 @@ final class Attempt {
     private final CommitQueue commits;
     private final Patience patience;
     private boolean stoodStill;
+    private boolean checksSkipped;
     private OptionalLong leavingSickSince = OptionalLong.empty();
 
     /**
@@ -62,6 +63,7 @@ final class Attempt {
                 openedAttempt.slack(),
                 millisBetweenFailures,
                 now);
+        grantPolicy.holdAt(openedAttempt.earliestStop());
         this.spoolPrefetch = new SpoolPrefetch(openedAttempt.from());
         this.commits = new CommitQueue(openedAttempt, grantPolicy, crew, inquest);
         this.patience = new Patience(openedAttempt, grantPolicy, failuresBefore, standstillsBefore, now);
@@ -90,7 +92,8 @@ final class Attempt {
             case DriverEvent.NotFed(var _, var reason) -> spoolPrefetch.failed(reason, now);
             case DriverEvent.NotCommitted(var _, var reason) -> fail(reason, now);
             case DriverEvent.LossesWritten _ -> commits.lossesWritten();
-            case DriverEvent.Committed(var _, var version) -> {
+            case DriverEvent.Committed(var _, var version, long earliestStop) -> {
+                grantPolicy.holdAt(earliestStop);
                 commits.committed(version, now);
                 patience.progressed(now);
                 commands.add(new DriverCommand.ReleaseSpools(version + 1));
@@ -149,9 +152,14 @@ final class Attempt {
      * Ends the attempt at a commit, for the sake of another that is laid out already. If a sick node holds that up, the unsaved
      * work is given up.
      */
-    void giveWay(Function<NodeProcessId, Verdict> verdicts, long now) {
+    void giveWay(Function<NodeProcessId, Verdict> verdicts, boolean handoverIsNear, long now) {
         if (!isRestoring()) {
             grantPolicy.endForNow();
+            if (handoverIsNear
+                    || crew.workers().stream()
+                            .anyMatch(worker -> verdicts.apply(worker).has(Ailment.AWAY))) {
+                grantPolicy.endOnNotice(now);
+            }
         }
         for (NodeProcessId worker : crew.workers()) {
             Verdict verdict = verdicts.apply(worker).without(Ailment.AWAY).without(Ailment.STARTING);
@@ -244,6 +252,12 @@ final class Attempt {
         return crew.down().isEmpty() && inquest.cause().isEmpty();
     }
 
+    /** The time that the check has taken says nothing of the nodes. */
+    void skipChecks(long now) {
+        checksSkipped = true;
+        patience.forgive(now);
+    }
+
     void endSoon() {
         grantPolicy.endSoon();
     }
@@ -264,7 +278,9 @@ final class Attempt {
      * by itself if a node does.
      */
     boolean isValidating() {
-        return commits.isCommitting() && goal.validates(commits.next().orElse(0));
+        return !checksSkipped
+                && commits.isCommitting()
+                && goal.validates(commits.next().orElse(0));
     }
 
     /** Whether the nodes have made no progress for so long that a job which must end should not wait for them. */

@@ -56,6 +56,9 @@ public sealed interface DriverCommand {
     /** Cancel the scans for spools, since the job will need no more. They are not answered. */
     record CancelSampling() implements DriverCommand {}
 
+    /** Cancel the check of held-out rows that is under way, and commit this version and all later ones without theirs. */
+    record SkipChecks() implements DriverCommand {}
+
     /**
      * Cancel all that is under way, judge the job's result, and record that the job is over. The answer, if there is one,
      * is {@code NotEnded} or {@code FailedForGood}.

@@ -82,7 +82,8 @@ public sealed interface DriverEvent {
 
     record LossesWritten(long attempt) implements InAttempt {}
 
-    record Committed(long attempt, long version) implements InAttempt {}
+    /** @param earliestStop as in {@link OpenedAttempt}, by the checks up to this version */
+    record Committed(long attempt, long version, long earliestStop) implements InAttempt {}
 
     /** The commit was refused, or its outcome is unknown. */
     record NotCommitted(long attempt, String reason) implements InAttempt {}

@@ -47,6 +47,9 @@ public final class GrantPolicy {
     /** The driver holds the loss of every iteration until that is committed, so no {@code commit_every} puts it off for longer. */
     static final long UNSAVED_ITERATIONS_MAX = 100_000;
 
+    /** Half the time for which a leader that is to be away waits for its jobs. The other half is for their commits. */
+    private static final long NOTICE = 30_000;
+
     private static final int UNCOMMITTED_MAX = 8;
     private static final long BYTES_SAVED_PER_MILLI_GUESS = 50_000;
 
@@ -60,6 +63,8 @@ public final class GrantPolicy {
     private final NavigableSet<Long> uncommitted = new TreeSet<>();
 
     private long end;
+    private long earliestStop = JobGoal.NONE;
+    private long noticeEndsAt = JobGoal.NONE;
     private long granted;
     private long finished;
     private long committed;
@@ -108,7 +113,8 @@ public final class GrantPolicy {
     public boolean advance(long fed, long now) {
         long before = granted;
         holdingBack = false;
-        while (granted < Math.min(end, Math.min(fed, finished + slack + iterationsAhead(now)))) {
+        while (granted
+                < Math.min(Math.min(end, earliestStop), Math.min(fed, finished + slack + iterationsAhead(now)))) {
             long next = granted + 1;
             begunAt = granted == finished ? now : begunAt;
             if (next > 0 && expectedEndOf(next, now) >= deadline && isDeadlineNear(next, now)) {
@@ -147,6 +153,19 @@ public final class GrantPolicy {
         } else {
             end = Math.min(end, Math.ceilDiv(granted, commitEvery) * commitEvery);
         }
+    }
+
+    /** An announced absence does not wait long for a regular version. */
+    void endOnNotice(long now) {
+        noticeEndsAt = Math.min(noticeEndsAt, now + NOTICE);
+        if (now + (double) (end - granted) * quickestMillis > noticeEndsAt) {
+            endSoon();
+        }
+    }
+
+    /** Grants nothing beyond a check that may stop the training, so that whatever is computed can be committed. */
+    void holdAt(long check) {
+        earliestStop = check;
     }
 
     /** Asks for the attempt's first iteration to be saved as a version. This has no effect on a job with {@code commit_every}. */

@@ -43,6 +43,7 @@ public final class JobStateMachine {
     private boolean hasTrained;
     private boolean handoverIsNear;
     private boolean samplingCancelled;
+    private boolean checksSkipped;
     private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
     private int standstillsInARow;
@@ -187,7 +188,9 @@ public final class JobStateMachine {
         }
         if (attempt.isValidating()) {
             if (curfew.cutsJudgingShort()) {
-                end(Optional.empty(), commands).giveUpJudging();
+                checksSkipped = true;
+                attempt.skipChecks(now);
+                commands.add(new DriverCommand.SkipChecks());
             }
         } else if (attempt.isRestoring() || attempt.isStuck(curfew.patienceWithNodes(), now)) {
             end(Optional.empty(), commands);
@@ -199,7 +202,7 @@ public final class JobStateMachine {
             layoutOutdated = Optional.of("another gateway is to take the job over");
         }
         if (layoutOutdated.isPresent()) {
-            attempt.giveWay(roster::verdict, now);
+            attempt.giveWay(roster::verdict, handoverIsNear, now);
         }
         attempt.act(now, commands);
         hasTrained |= attempt.hasTrained();
@@ -269,9 +272,9 @@ public final class JobStateMachine {
         }
     }
 
-    private Finish end(Optional<String> error, List<DriverCommand> commands) {
-        if (phase instanceof Ending(var finish)) {
-            return finish;
+    private void end(Optional<String> error, List<DriverCommand> commands) {
+        if (phase instanceof Ending) {
+            return;
         }
         if (phase instanceof Running(var attempt)) {
             commands.add(new DriverCommand.Close(attempt.number(), "the job is over"));
@@ -280,7 +283,9 @@ public final class JobStateMachine {
         phase = new Ending(finish);
         suspectInARow = 0;
         curfew.forgetWork();
-        return finish;
+        if (checksSkipped) {
+            finish.giveUpJudging();
+        }
     }
 
     /** Whether another driver could take over without computing an iteration again. */

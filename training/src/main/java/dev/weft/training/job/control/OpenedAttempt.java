@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * @param bytesPerNode about how much state each of them holds
  * @param iterationMillis a rough guess at the time of an iteration
  * @param slack how many more iterations than usual the program lets the nodes work on at once
+ * @param earliestStop the first version at which early stopping may end the job, or {@link JobGoal#NONE}
  */
 public record OpenedAttempt(
         long attempt,
@@ -21,7 +22,8 @@ public record OpenedAttempt(
         long bytesPerNode,
         long iterationMillis,
         int slack,
-        boolean computesLoss) {
+        boolean computesLoss,
+        long earliestStop) {
     public OpenedAttempt {
         workers = List.copyOf(workers);
     }

@@ -68,6 +68,10 @@ final class AttemptOpener {
         cluster.membership().probeMajority(snapshot);
         ResumePoint resumePoint =
                 ResumePoint.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
+        if (resumePoint.owesChecks(snapshot)) {
+            new OwedChecks(cluster, store, validator).makeUp(snapshot, recorded);
+            return findStart();
+        }
         return new Start(snapshot, recorded, resumePoint, resumePoint.trend(snapshot));
     }
 
@@ -123,6 +127,7 @@ final class AttemptOpener {
                 nodes.stateBytesPerNode(),
                 nodes.iterationMillis(),
                 assignment.layout().slack(),
-                model.program().step(model.program().steadyFrom()).result().isPresent());
+                model.program().step(model.program().steadyFrom()).result().isPresent(),
+                opened.committer().earliestStop(assignment.fromVersion()));
     }
 }

@@ -68,6 +68,7 @@ final class Driver implements AutoCloseable {
     private List<AttemptTimes> earlierTimes = List.of();
     private RunningAttempt running;
     private volatile long attempt;
+    private volatile boolean skippingChecks;
     private volatile boolean closed;
 
     Driver(
@@ -222,6 +223,7 @@ final class Driver implements AutoCloseable {
             case DriverCommand.Accuse(var node, var deed) ->
                 cluster.membership().observations().accuse(node, deed);
             case DriverCommand.CancelSampling _ -> sampling.cancel();
+            case DriverCommand.SkipChecks _ -> skippingChecks = true;
             case DriverCommand.End(var error) -> end(error, (finisher, run) -> finisher.finish(run, error));
             case DriverCommand.EndUnjudged(var error) ->
                 end(error, (finisher, run) -> finisher.finishUnjudged(run, error));
@@ -278,7 +280,10 @@ final class Driver implements AutoCloseable {
                 .commit(
                         commit,
                         jobFeeds.countsOf(current.resumePoint().recipe()),
-                        current.leases().of(commit.version()));
+                        current.leases().of(commit.version()),
+                        check -> skippingChecks
+                                ? Optional.empty()
+                                : activityWatch.duringUnless(() -> skippingChecks, check));
         current.leases().release(commit.version());
         if (current.committer().hasConverged()) {
             LOG.info(
@@ -286,7 +291,8 @@ final class Driver implements AutoCloseable {
                     job.id(), commit.version());
             return new DriverEvent.Converged();
         }
-        return new DriverEvent.Committed(commit.attempt(), commit.version());
+        return new DriverEvent.Committed(
+                commit.attempt(), commit.version(), current.committer().earliestStop(commit.version()));
     }
 
     private DriverEvent writeLosses(RunningAttempt current, DriverCommand.WriteLosses write) {

@@ -16,7 +16,18 @@ final class Errands {
     /** Does nothing once the errands have been cancelled. */
     synchronized void start(Runnable errand) {
         if (!cancelled) {
-            threads.execute(errand);
+            threads.execute(() -> run(errand));
+        }
+    }
+
+    /** An interrupt makes work fail in many ways, none of which is worth a word. */
+    private void run(Runnable errand) {
+        try {
+            errand.run();
+        } catch (RuntimeException e) {
+            if (!cancelled) {
+                throw e;
+            }
         }
     }
 

@@ -79,9 +79,17 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
 
     /** The held-out losses so far. They count on from run to run, until the tables or the options change. */
     Optional<HoldoutTrend> trend(Snapshot snapshot) {
-        return from.filter(version -> version.trend().isPresent() && restoring.isEmpty())
-                .filter(version ->
-                        Versions.recipeOf(snapshot, recipe.model(), version).isSameCourseAs(recipe))
-                .flatMap(Version::trend);
+        return from.flatMap(Version::trend).filter(_ -> staysOnCourse(snapshot));
+    }
+
+    /** Whether checks must be made up before the attempt can begin. */
+    boolean owesChecks(Snapshot snapshot) {
+        return from.filter(version -> !version.unchecked().isEmpty()).isPresent() && staysOnCourse(snapshot);
+    }
+
+    private boolean staysOnCourse(Snapshot snapshot) {
+        return restoring.isEmpty()
+                && Versions.recipeOf(snapshot, recipe.model(), from.orElseThrow())
+                        .isSameCourseAs(recipe);
     }
 }

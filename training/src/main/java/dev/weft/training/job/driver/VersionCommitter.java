@@ -5,13 +5,13 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.CopyPlacement;
-import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.LostFileException;
 import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.control.DriverCommand.Commit;
+import dev.weft.training.job.control.JobGoal;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.VersionGate;
 import dev.weft.training.job.records.Jobs;
@@ -23,7 +23,6 @@ import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.IterationLoss;
 import dev.weft.training.version.LossHistory;
 import dev.weft.training.version.StoredTile;
-import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.VersionPart;
@@ -31,6 +30,8 @@ import io.airlift.log.Logger;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /** Commits an attempt's versions, one at a time, from parts that are already synced. */
 final class VersionCommitter {
@@ -45,11 +46,17 @@ final class VersionCommitter {
 
     private static final int ROUNDS_MAX = 5;
 
+    /** Makes a check, unless the job has no time for it. */
+    interface CheckRunner {
+        Optional<HoldoutCheck> run(Supplier<HoldoutCheck> check);
+    }
+
     private final ClusterNode cluster;
     private final Store store;
     private final Validator validator;
     private final RunId run;
     private final ResumePoint resumePoint;
+    private final List<Long> unchecked = new CopyOnWriteArrayList<>();
     private volatile LossHistory history;
     private volatile Optional<HoldoutTrend> trend;
     private volatile Optional<Double> smoothedLoss;
@@ -81,7 +88,7 @@ final class VersionCommitter {
     }
 
     /** Commits a version. If this throws, the version may or may not be committed, and the attempt must end. */
-    void commit(Commit commit, Optional<RowCounts> counts, Lease lease) {
+    void commit(Commit commit, Optional<RowCounts> counts, Lease lease, CheckRunner runner) {
         if (resumePoint
                 .restoring()
                 .filter(lost -> lost.number() != commit.version())
@@ -102,7 +109,7 @@ final class VersionCommitter {
                         .trend()
                         .filter(known -> known.checkedVersion() == commit.version())
                         .map(HoldoutTrend::loss)
-                : validate(commit, tiles, lease);
+                : validate(commit, tiles, lease, runner);
         heldOut = heldOut.map(drawn -> new Version.HeldOut(drawn.rows(), heldOutLoss));
         smoothedLoss = IterationLoss.smoothed(smoothedLoss, commit.losses());
         List<IterationLoss> losses = commit.losses().stream()
@@ -123,7 +130,9 @@ final class VersionCommitter {
         for (int round = 1; round <= ROUNDS_MAX; round++) {
             new VersionGate(cluster, store).admit(snapshot, record(commit, manifest));
             // The record is dated after the wait for the majority.
-            Version version = record(commit, manifest).measured(smoothedLoss, trend, heldOut);
+            Version version = record(commit, manifest)
+                    .measured(smoothedLoss, trend, heldOut)
+                    .owing(unchecked);
             if (cluster.catalog()
                     .commit(transactionFor(snapshot, commit, version, counts, lease))
                     .committed()) {
@@ -168,6 +177,18 @@ final class VersionCommitter {
         }
     }
 
+    /** No iteration beyond this one may be computed yet, since it could not be committed if training stops there. */
+    long earliestStop(long committed) {
+        return resumePoint
+                .recipe()
+                .model()
+                .options()
+                .validation()
+                .filter(_ -> resumePoint.restoring().isEmpty())
+                .map(rules -> HoldoutTrend.earliestStop(trend, committed, unchecked.size(), rules))
+                .orElse(JobGoal.NONE);
+    }
+
     /** Whether the last commit was the one at which training stops early. */
     boolean hasConverged() {
         return trend.filter(HoldoutTrend::stopped).isPresent();
@@ -175,10 +196,9 @@ final class VersionCommitter {
 
     /**
      * Scores the held-out rows, if that is due. A version is scored before it is committed, so that its record can hold
-     * the verdict. No fault can then leave a version unscored, or let a later one be committed after the one that
-     * should have been the last.
+     * the verdict. A check that a job must skip in order to end is noted there instead, if early stopping depends on it.
      */
-    private Optional<Float> validate(Commit commit, List<StoredTile> tiles, Lease lease) {
+    private Optional<Float> validate(Commit commit, List<StoredTile> tiles, Lease lease, CheckRunner runner) {
         Optional<ValidationOptions> rules =
                 resumePoint.recipe().model().options().validation().filter(checks -> checks.isDueAt(commit.version()));
         if (rules.isEmpty()) {
@@ -189,25 +209,20 @@ final class VersionCommitter {
                 SMALL_FILES,
                 VersionManifest.of(tiles, VersionPart.shardsOf(commit.parts()), LossHistory.EMPTY)
                         .toManifest());
-        float loss = score(record(commit, draft), rules.get(), lease);
-        if (!Float.isFinite(loss)) {
-            throw ModelException.invalid(
-                    "Training diverged: the held-out loss is NaN or infinite at iteration %d", commit.version());
+        Version version = record(commit, draft);
+        Optional<HoldoutCheck> check =
+                runner.run(() -> HoldoutCheck.of(version, resumePoint.recipe(), heldOut, validator, lease));
+        if (check.isPresent()) {
+            heldOut = check.get().drawn();
+            trend = Optional.of(
+                    HoldoutTrend.after(trend, commit.version(), check.get().loss(), rules.get()));
+            LOG.info(
+                    "Job %d has a held-out loss of %s at version %d",
+                    run.job(), check.get().loss(), commit.version());
+        } else if (rules.get().patience() > 0) {
+            unchecked.add(commit.version());
         }
-        trend = Optional.of(HoldoutTrend.after(trend, commit.version(), loss, rules.get()));
-        LOG.info("Job %d has a held-out loss of %s at version %d", run.job(), loss, commit.version());
-        return Optional.of(loss);
-    }
-
-    /** The first check draws the rows under its own version's lease, and from then on each version hands them to the next. */
-    private float score(Version draft, ValidationOptions rules, Lease lease) {
-        TrainingRecipe recipe = resumePoint.recipe();
-        if (rules.scansForEachCheck()) {
-            return validator.lossOfAllHeldOutRows(recipe, draft);
-        }
-        FileRef rows = validator.heldOutRows(recipe, heldOut, lease);
-        heldOut = Optional.of(new Version.HeldOut(rows, Optional.empty()));
-        return validator.loss(recipe.model(), draft, rows);
+        return check.map(HoldoutCheck::loss);
     }
 
     private Version record(Commit commit, StoredFile manifest) {

@@ -111,7 +111,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         var run = new RunId(search.id(), search.attempt());
         Optional<String> loss = DamageProbe.whatIsUnreadable(best, store);
         if (loss.isPresent()) {
-            return mayComputeAgain(search)
+            return hasTimeLeft(search)
                     ? Outcome.RESULT_LOST
                     : finishUnjudged(run, loss.map("The best trial is lost. "::concat));
         }
@@ -121,7 +121,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         Optional<Version> own = Searches.rivalOf(snapshot, search);
         Optional<String> lossOfOwn = own.flatMap(version -> DamageProbe.whatIsUnreadable(version, store));
         if (lossOfOwn.isPresent()) {
-            return mayComputeAgain(search)
+            return hasTimeLeft(search)
                     ? Outcome.RIVAL_LOST
                     : finishUnjudged(run, Optional.of(notComputedAgain(lossOfOwn.get(), model)));
         }
@@ -186,6 +186,12 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         return Versions.latest(snapshot, job.recipe().orElseThrow().model())
                 .filter(job::hasMade)
                 .flatMap(last -> DamageProbe.whatIsLost(last, store));
+    }
+
+    /** Unlike a job, a search may be done long before its time is up. */
+    private boolean hasTimeLeft(Job search) {
+        return !search.stopping()
+                && search.terms().deadline().stream().allMatch(cluster.catalog().now()::isBefore);
     }
 
     /** A job that was stopped, or whose time is up, must not compute any more. */

@@ -21,10 +21,12 @@ import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** What a user can do with a model's versions, on any gateway. */
 public record VersionCommands(ClusterNode cluster, Store store) {
@@ -97,25 +99,33 @@ public record VersionCommands(ClusterNode cluster, Store store) {
             Version original = Versions.get(pin.snapshot(), model, selector);
             TrainingRecipe recipe = Versions.recipeOf(pin.snapshot(), model, original);
             DamageProbe.requireReadable(original, store);
-            // Early stopping counts on in the clone, which therefore needs the best version too. If that is lost, the
-            // clone says so when it stops.
-            Optional<HoldoutTrend> trend = original.trend()
-                    .filter(_ -> clone.options().validation().orElseThrow().patience() > 0)
-                    .filter(_ -> new TrainingRecipe(recipe.after(), clone, recipe.source()).isSameCourseAs(recipe))
-                    .filter(known -> Versions.find(pin.snapshot(), model, known.bestVersion())
-                            .isPresent());
-            Optional<Version> best = trend.filter(known -> known.bestVersion() != original.number())
-                    .flatMap(known -> Versions.find(pin.snapshot(), model, known.bestVersion()))
+            // Early stopping counts on in the clone, which therefore needs the best version too, and those that are
+            // unchecked.
+            // If the best is lost, the clone says so when it stops.
+            Optional<Long> best = original.trend().map(HoldoutTrend::bestVersion);
+            boolean countsOn = clone.options()
+                            .validation()
+                            .filter(checks -> checks.patience() > 0)
+                            .isPresent()
+                    && new TrainingRecipe(recipe.after(), clone, recipe.source()).isSameCourseAs(recipe)
+                    && best.stream()
+                            .allMatch(number ->
+                                    Versions.find(pin.snapshot(), model, number).isPresent());
+            List<Version> before = Stream.concat(best.stream(), original.unchecked().stream())
+                    .filter(number -> countsOn && number != original.number())
+                    .flatMap(number -> Versions.find(pin.snapshot(), model, number).stream())
                     .filter(version -> DamageProbe.whatIsLost(version, store).isEmpty())
-                    .map(version -> cloned(model, version, version.trend()));
-            Version first = cloned(model, original, trend).endingJob();
-
+                    .map(version -> cloned(model, version, version.trend()))
+                    .toList();
+            Version first = cloned(model, original, original.trend().filter(_ -> countsOn))
+                    .owing(countsOn ? original.unchecked() : List.of())
+                    .endingJob();
             return cluster.catalog().update(snapshot -> {
                 var gate = new VersionGate(cluster, store);
-                best.ifPresent(version -> gate.admit(snapshot, version));
+                before.forEach(version -> gate.admit(snapshot, version));
                 gate.admit(snapshot, first);
                 return complete.apply(
-                                ModelChanges.createClone(snapshot, clone, recipe, best, first.asOf(Instant.now())))
+                                ModelChanges.createClone(snapshot, clone, recipe, before, first.asOf(Instant.now())))
                         .build();
             });
         }

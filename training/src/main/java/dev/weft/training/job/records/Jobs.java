@@ -184,6 +184,15 @@ public final class Jobs {
                 .build();
     }
 
+    /** Records what later checks have found of some versions. */
+    public static Transaction amend(Snapshot snapshot, Job job, List<Version> checked) {
+        var edit = new VersionEdit(
+                Transaction.on(snapshot).requireUnchanged(key(job.id())),
+                job.recipe().orElseThrow().model());
+        checked.forEach(edit::replace);
+        return edit.apply().build();
+    }
+
     /** Gives a version that lost its files new ones, which must hold the same bits. */
     public static Transaction replaceLost(Snapshot snapshot, RunId run, Version recomputed, Lease lease) {
         Model model = current(snapshot, run).recipe().orElseThrow().model();

@@ -10,7 +10,7 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
-import java.util.Optional;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** How models are created, altered and dropped. None of it may happen to a model that is being trained. */
@@ -123,21 +123,22 @@ public final class ModelChanges {
     /**
      * Creates a model whose latest version has the files of another model's.
      *
-     * @param best an earlier version of the same course, to which early stopping may go back
+     * @param before earlier versions of the same course, in order, which early stopping may still need
      */
     public static Transaction.Builder createClone(
-            Snapshot snapshot, Model clone, TrainingRecipe ofTheContent, Optional<Version> best, Version version) {
+            Snapshot snapshot, Model clone, TrainingRecipe ofTheContent, List<Version> before, Version version) {
         var edit = new VersionEdit(create(snapshot, clone).requireUnchangedUnder(Member.PREFIX), clone);
-        best.ifPresent(earlier -> edit.append(ofTheContent.following(earlier.number() - 1), earlier));
+        before.forEach(earlier -> edit.append(ofTheContent.following(earlier.number() - 1), earlier));
         edit.append(ofTheContent.following(version.number() - 1), version);
         return edit.offerFirst(version).apply();
     }
 
     /** Changes a model's tags, which is allowed while it trains. */
     public static Transaction retag(Snapshot snapshot, Model model, UnaryOperator<VersionEdit> change) {
-        return change.apply(new VersionEdit(Transaction.on(snapshot).requireUnchanged(Models.key(model.name())), model))
-                .apply()
-                .build();
+        VersionEdit edit = change.apply(
+                new VersionEdit(Transaction.on(snapshot).requireUnchanged(Models.key(model.name())), model));
+        // A job may be computing a lost version again from one that only a tag has kept. Its next commit lets that go.
+        return (Jobs.activeOn(snapshot, model).isPresent() ? edit.applyKeepingAll() : edit.apply()).build();
     }
 
     public static void requireUntrained(Snapshot snapshot, Model model) {

@@ -164,13 +164,17 @@ public final class Searches {
                     .build();
         }
         int batchSize = model.options().batchSize();
-        OptionalLong target = rowsOf(job).stream()
-                .map(rows -> trial.repeatsUpTo().orElse(Math.ceilDiv(search.rowsOfRound(rows), batchSize)))
-                .findFirst();
-        Optional<Instant> deadline = search.turn()
-                .map(turn -> Comparators.max(
-                        now,
-                        Comparators.min(now.plus(turn), job.terms().deadline().orElseThrow())));
+        OptionalLong target = trial.repeatsUpTo()
+                .map(OptionalLong::of)
+                .orElseGet(() -> rowsOf(job).stream()
+                        .map(rows -> Math.ceilDiv(search.rowsOfRound(rows), batchSize))
+                        .findFirst());
+        Optional<Instant> deadline = job.terms()
+                .deadline()
+                .map(end -> trial.repeatsUpTo().isPresent()
+                        ? end
+                        : Comparators.min(now.plus(search.turn().orElseThrow()), end))
+                .map(end -> Comparators.max(now, end));
         var place = new Job.TrialOf(
                 job.id(), trial.number(), freePlace(snapshot, job), Math.min(search.entrants(), Search.PLACES));
         return withJob(snapshot, job, model, target, deadline, place, now);

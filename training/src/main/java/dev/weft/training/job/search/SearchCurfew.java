@@ -1,8 +1,6 @@
 package dev.weft.training.job.search;
 
-import com.google.common.base.Throwables;
 import dev.weft.cluster.base.Clock;
-import dev.weft.cluster.base.Interrupts;
 import dev.weft.training.job.control.ActivityWatch;
 import dev.weft.training.job.control.Curfew;
 import dev.weft.training.job.control.JobGoal;
@@ -10,16 +8,12 @@ import dev.weft.training.job.control.JobStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Holds a search to the {@link Curfew} of every job. Only the search's own thread may use it, except for its {@link #status}. */
 final class SearchCurfew {
-    private static final Duration LOOK_GAP = Duration.ofMillis(100);
     private static final JobStatus ENDING = JobStatus.busy("ending");
 
     private final Clock clock;
@@ -37,25 +31,15 @@ final class SearchCurfew {
     /** Does the work on a thread of its own. Returns nothing if it took too long, and was cancelled. */
     <T> Optional<T> judge(Supplier<T> work) {
         var watch = new ActivityWatch(clock);
-        var task = new FutureTask<>(() -> watch.during(work));
-        Thread thread = Thread.ofPlatform().daemon().name("job-search-end").start(task);
         judging = Optional.of(watch);
         try {
-            while (!thread.join(LOOK_GAP)) {
-                curfew.watch(watch.observe(ENDING), now());
-                if (hasBegun() && curfew.cutsJudgingShort()) {
-                    return Optional.empty();
-                }
-            }
-            return Optional.of(task.get());
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(task.exceptionNow());
-            throw new IllegalStateException(e);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("The search is no longer driven here");
+            return watch.duringUnless(
+                    () -> {
+                        curfew.watch(watch.observe(ENDING), now());
+                        return hasBegun() && curfew.cutsJudgingShort();
+                    },
+                    work);
         } finally {
-            Interrupts.sendWithoutWaitingForDisks(() -> task.cancel(true));
             judging = Optional.empty();
             curfew.forgetWork();
         }

@@ -76,6 +76,7 @@ public final class SearchDriver implements AutoCloseable {
     private volatile boolean closed;
     private int failures;
     private boolean judging = true;
+    private boolean hasBegunJudging;
 
     public SearchDriver(
             ClusterNode cluster, Store store, Feeds feeds, Validator validator, ClusterPlanner planner, Job job) {
@@ -173,7 +174,7 @@ public final class SearchDriver implements AutoCloseable {
         }
     }
 
-    /** A fault of the cluster is waited out, unless the search must end. Then it tries once more to keep its best trial, unjudged. */
+    /** A fault of the cluster is waited out, unless the search must end. Before it fails, it tries to keep its best trial unjudged. */
     private void setBack(Throwable failure, boolean allAreUp) {
         Diagnosis diagnosis = Diagnosis.of(failure);
         if (!trouble.equals(Optional.of(diagnosis.reason()))) {
@@ -192,10 +193,12 @@ public final class SearchDriver implements AutoCloseable {
             case SUSPECT -> allAreUp && ++failures >= Diagnosis.RECURRENCES_MAX;
             case PASSING -> false;
         };
-        if (hopeless || (overdue && !judging)) {
+        if (judging && (overdue || (hopeless && hasBegunJudging))) {
+            judging = false;
+            failures = 0;
+        } else if (overdue || hopeless) {
             finisher().finishUnjudged(run, trouble);
         }
-        judging &= !overdue;
     }
 
     /** Returns whether there may be more to do at once. */
@@ -328,10 +331,11 @@ public final class SearchDriver implements AutoCloseable {
         if (kept.isEmpty()) {
             String loss =
                     "The best trial is lost. Version %d of trial %d lost every copy of a file, and was not computed again: %s"
-                            .formatted(number, best.number(), best.error().orElse("the search was stopped"));
+                            .formatted(number, best.number(), best.error().orElse("the search had to end"));
             finisher().finishUnjudged(run, Optional.of(loss));
             return;
         }
+        hasBegunJudging = true;
         Optional<JobFinisher.Outcome> judged =
                 judging ? curfew.judge(() -> finisher().finishSearch(pin, job, kept.get(), true)) : Optional.empty();
         judging = judged.isPresent();

@@ -3,7 +3,6 @@ package dev.weft.training.job.control;
 import static dev.weft.training.job.control.JobGoal.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.knownbugs.KnownBug;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,8 +45,7 @@ final class JobEndingTest {
         SAVING(world -> world.saveMillis = FOR_EVER),
         COMMITTING(world -> world.commitMillis = FOR_EVER),
         SCANNING_FOR_HELD_OUT_ROWS(world -> {
-            world.runUntil(() -> world.iteration > 5);
-            world.commitMillis = FOR_EVER;
+            world.endlessCheck = CHECK_EVERY;
             world.runUntil(() -> world.iteration > CHECK_EVERY + 5);
             world.watched = Optional.of(new DriverEvent.Watched(true, true));
         }),
@@ -250,19 +248,32 @@ final class JobEndingTest {
         assertThat(secondsOfJudging(new DriverEvent.Watched(false, true), true)).hasValue(0);
     }
 
-    /** The scan gets on, and would be over in a minute. */
-    @Test
-    @KnownBug(value = "stop-during-a-long-check-drops-iterations", failsWith = "the last version after the stop")
-    void aStopDuringALongScanForHeldOutRowsLosesNoIteration() {
-        World world = new World(3, new JobGoal(NONE, NONE, SELDOM, CHECK_EVERY));
-        world.runUntil(() -> world.iteration > 5);
-        world.commitMillis = 60_000;
-        world.runUntil(() -> world.iteration > CHECK_EVERY + 5);
-        world.commitMillis = 20;
+    @ParameterizedTest
+    @CsvSource({"true, 15", "false, 600"})
+    void aJobThatMustEndDuringALongScanForHeldOutRowsLosesNoIteration(boolean stopped, long seconds) {
+        World world = new World(3, new JobGoal(NONE, stopped ? NONE : SETTLED_MILLIS, SELDOM, CHECK_EVERY));
+        world.endlessCheck = CHECK_EVERY;
+        world.runFor(SETTLED_MILLIS);
         world.watched = Optional.of(new DriverEvent.Watched(true, false));
-        world.tell(new DriverEvent.StopRequested());
+        if (stopped) {
+            world.tell(new DriverEvent.StopRequested());
+        }
         world.runToTheEnd();
-        assertThat(world.committed()).as("the last version after the stop").isGreaterThanOrEqualTo(CHECK_EVERY);
+
+        assertThat(world.committed()).isGreaterThan(CHECK_EVERY).isEqualTo(world.iteration);
+        assertThat(world.unjudged).isTrue();
+        assertThat((world.now - SETTLED_MILLIS) / 1_000).isEqualTo(seconds);
+    }
+
+    @Test
+    void nothingIsComputedBeyondACheckThatMayStopTheTraining() {
+        World world = new World(3, new JobGoal(NONE, NONE, SELDOM, CHECK_EVERY));
+        world.earliestStop = committed -> Math.max(0, committed) + 2 * CHECK_EVERY;
+        world.endlessCheck = 2 * CHECK_EVERY;
+        world.runFor(10 * SETTLED_MILLIS);
+
+        assertThat(world.iteration).isEqualTo(3 * CHECK_EVERY);
+        assertThat(world.attempt).isEqualTo(1);
     }
 
     @Test

@@ -423,6 +423,22 @@ final class JobStateMachineTest {
         assertThat(world.crew).hasSize(3);
     }
 
+    @ParameterizedTest(name = "of the leader: {0}")
+    @ValueSource(booleans = {true, false})
+    void anAnnouncedAbsenceCostsNoIterationHoweverSeldomTheJobCommits(boolean ofLeader) {
+        World world = new World(3, new JobGoal(JobGoal.NONE, JobGoal.NONE, 50_000));
+        world.runFor(20_000);
+        if (ofLeader) {
+            world.tell(new DriverEvent.Handover(true));
+        } else {
+            world.ailments.put(world.alive.getLast(), Ailment.AWAY);
+        }
+        world.runUntil(() -> world.crew.isEmpty());
+
+        assertThat(world.committed()).isEqualTo(world.iteration);
+        assertThat(world.now).isLessThan(25_000);
+    }
+
     @Test
     void noCommitIsWaitedForAtThePaceOfANodeThatKeepsPausing() {
         World world = new World(3, ENDLESS);

@@ -26,6 +26,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,6 +59,12 @@ final class World {
     long scanMillis = 50;
     long commitMillis = 20;
     long openMillis = 5;
+
+    /** The version whose check of held-out rows ends only when it is skipped. */
+    long endlessCheck = JobGoal.NONE;
+
+    /** From the committed version to the first at which training may stop early. */
+    LongUnaryOperator earliestStop = _ -> JobGoal.NONE;
     /** How long the nodes take to save a version, and for how much of that time its bytes move. */
     long saveMillis;
 
@@ -86,6 +93,7 @@ final class World {
     private final JobStateMachine jobStateMachine;
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::at).thenComparingLong(Timer::order));
+    private Optional<DriverCommand.Commit> checked = Optional.empty();
     private long timersSet;
     private Grant grant;
     private boolean computing;
@@ -182,7 +190,9 @@ final class World {
                         scanMillis,
                         () -> tell(new DriverEvent.Fed(
                                 sample.attempt(), new Spool(sample.from(), sample.from() + spoolIterations, null))));
+            case DriverCommand.Commit commit when commit.version() == endlessCheck -> checked = Optional.of(commit);
             case DriverCommand.Commit commit -> after(commitMillis, () -> commit(commit));
+            case DriverCommand.SkipChecks _ -> after(commitMillis, () -> commit(checked.orElseThrow()));
             case DriverCommand.WriteLosses(long number, var losses) -> {
                 writtenLosses.addAll(losses);
                 after(commitMillis, () -> tell(new DriverEvent.LossesWritten(number)));
@@ -222,8 +232,16 @@ final class World {
         computing = false;
         savingSince = OptionalLong.empty();
         idleSince = now;
-        tell(new DriverEvent.Opened(
-                new OpenedAttempt(++attempt, committed(), restoring, crew, bytesPerNode, iterationMillis, 0, true)));
+        tell(new DriverEvent.Opened(new OpenedAttempt(
+                ++attempt,
+                committed(),
+                restoring,
+                crew,
+                bytesPerNode,
+                iterationMillis,
+                0,
+                true,
+                earliestStop.applyAsLong(committed()))));
     }
 
     private void permit(Grant next) {
@@ -294,7 +312,7 @@ final class World {
         tell(
                 loseNextCommitsAnswer
                         ? new DriverEvent.NotCommitted(attempt, "no answer")
-                        : new DriverEvent.Committed(attempt, commit.version()));
+                        : new DriverEvent.Committed(attempt, commit.version(), earliestStop.applyAsLong(committed())));
         loseNextCommitsAnswer = false;
     }
 

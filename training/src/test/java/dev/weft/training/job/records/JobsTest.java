@@ -139,6 +139,21 @@ final class JobsTest {
     }
 
     @Test
+    void droppingATagTakesNoVersionFromUnderAJob() {
+        RunId run = startJob();
+        commit(run, -1, 0);
+        apply(ModelChanges.retag(now(), MODEL, edit -> edit.tag("first", 0)));
+        for (long number = 1; number <= 10; number++) {
+            commit(run, number - 1, number);
+        }
+        apply(ModelChanges.retag(now(), MODEL, edit -> edit.untag("first")));
+        assertThat(Versions.find(now(), MODEL, 0)).isPresent();
+
+        commit(run, 10, 11);
+        assertThat(Versions.find(now(), MODEL, 0)).isEmpty();
+    }
+
+    @Test
     void aKeptVersionKeepsTheRecipeOfItsRunsLaterIterations() {
         RunId first = startJob();
         commit(first, -1, 0);

@@ -9,6 +9,7 @@ import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Standing;
 import dev.weft.training.version.Version;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,8 @@ final class ModelFootprintTest {
                 Optional.of(new Version.HeldOut(file, Optional.of(1 / 3f))),
                 Optional.empty(),
                 false,
-                new Standing(Optional.empty(), 0.12345678f, 0, Optional.of(0.12345678f), false));
+                new Standing(Optional.empty(), 0.12345678f, 0, Optional.of(0.12345678f), false),
+                List.of());
         String json = Json.write(checkpoint);
 
         assertThat(Json.read(json, Version.class)).isEqualTo(checkpoint);
