@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
@@ -130,6 +132,25 @@ public final class Jdk {
     public static <T> T poll(BlockingQueue<T> queue, long timeout, TimeUnit unit) throws InterruptedException {
         await(queue, unit.toNanos(timeout), () -> !queue.isEmpty());
         return queue.poll();
+    }
+
+    public static <T> Future<T> poll(CompletionService<T> calls, long timeout, TimeUnit unit)
+            throws InterruptedException {
+        long end = scheduler().now() + unit.toNanos(timeout);
+        Future<T> done = calls.poll();
+        for (long gapMillis = 1; done == null && scheduler().now() < end; gapMillis *= 2) {
+            sleep(gapMillis);
+            done = calls.poll();
+        }
+        return done;
+    }
+
+    /** For a call that is known to be done. */
+    public static <T> T get(Future<T> call) throws InterruptedException, ExecutionException {
+        if (!call.isDone()) {
+            Rewriter.refuse("Waiting in Future.get");
+        }
+        return call.get();
     }
 
     public static <T> T join(CompletableFuture<T> future) {

@@ -48,7 +48,7 @@ final class Clients {
     void start() {
         repeat(Duration.ofSeconds(3), "read", this::read);
         repeat(Duration.ofSeconds(6), "read", this::read);
-        repeat(Duration.ofSeconds(15), "insert", Statements::rewriteSource);
+        repeat(Duration.ofSeconds(world.withSearches ? 150 : 15), "insert", Statements::rewriteSource);
         repeat(Duration.ofSeconds(4), "train", this::train);
         repeat(Duration.ofSeconds(4), "train", this::train);
         repeat(Duration.ofSeconds(90), "stop", Statements::stop);
@@ -59,6 +59,10 @@ final class Clients {
         });
         if (publishing) {
             startPublishing();
+        }
+        if (world.withSearches) {
+            repeat(Duration.ofSeconds(2), "search", this::search);
+            repeat(Duration.ofSeconds(30), "stop", Statements::stop);
         }
     }
 
@@ -137,7 +141,7 @@ final class Clients {
                 "block = 2, layout = " + world.any(List.of("pipeline", "grid", "data"))));
         if (publishing) {
             options.put("keep_jobs", (long) world.random.nextInt(4));
-            if (world.random.nextInt(4) > 0) {
+            if (world.withSearches || world.random.nextInt(4) > 0) {
                 options.putAll(Map.of(
                         "holdout",
                         0.1,
@@ -164,6 +168,14 @@ final class Clients {
                 world.any(List.of(0, 0, 1, 3, 10)),
                 1 + world.random.nextInt(4),
                 !publishing || world.random.nextInt(5) > 0);
+    }
+
+    private void search(Statements statements) {
+        statements.search(
+                world.random.nextInt(3) == 0
+                        ? new TrainRequest.For(Duration.ofSeconds(1 + world.random.nextInt(30)))
+                        : new TrainRequest.Iterations(1 + world.random.nextInt(30)),
+                1 + world.random.nextInt(4));
     }
 
     long latestVersion() {

@@ -23,6 +23,9 @@ import dev.weft.tensor.Rect;
 import dev.weft.tensor.fold.Fingerprint;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
+import dev.weft.training.job.records.Search;
+import dev.weft.training.job.records.Searches;
+import dev.weft.training.job.records.Trial;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.version.HoldoutTrend;
@@ -60,6 +63,7 @@ final class Referee implements World.Witness {
     private record Expected(String fingerprint, Map<Slot, Matrix> state, long source, Set<Long> restores) {}
 
     private final World world;
+    private final SearchReferee searches;
     private final Map<String, SortedMap<Long, Expected>> expectedByModel = new HashMap<>();
     private final Map<FileRef, Expected> byManifest = new HashMap<>();
     private final Map<FileRef, Manifest> manifests = new HashMap<>();
@@ -71,6 +75,9 @@ final class Referee implements World.Witness {
     private final Map<List<Object>, Long> answeredAt = new HashMap<>();
     private final Set<String> destroyed = new HashSet<>();
 
+    /** By file and machine, when a fault last took a copy away. */
+    private final Table<String, String, Long> wipedAt = HashBasedTable.create();
+
     /** For each version that has been probed, by its manifest, whether the latest probe found it readable. */
     private final Map<FileRef, Boolean> foundReadable = new HashMap<>();
 
@@ -79,6 +86,7 @@ final class Referee implements World.Witness {
 
     Referee(World world) {
         this.world = world;
+        this.searches = new SearchReferee(world, this);
     }
 
     @Override
@@ -132,12 +140,21 @@ final class Referee implements World.Witness {
         noteDestroyed(List.of(file));
     }
 
+    void noteWiped(Server server, List<String> files) {
+        files.forEach(file -> wipedAt.put(file, server.machine, world.now()));
+        noteDestroyed(files);
+    }
+
     /** Call when these files have gone from a disk. If that was the last copy of one, an error that says so is right. */
-    void noteDestroyed(List<String> files) {
+    private void noteDestroyed(List<String> files) {
         files.stream()
                 .filter(file -> machinesWith(file) >= 2)
                 .filter(file -> world.servers.stream().noneMatch(server -> server.disk.has(file)))
                 .forEach(destroyed::add);
+    }
+
+    boolean isDestroyed(Version version) {
+        return isAnyDestroyed(filesOf(version.manifest()));
     }
 
     boolean isAnyDestroyed(Collection<String> files) {
@@ -173,10 +190,26 @@ final class Referee implements World.Witness {
         }
         world.check(
                 after.scan("version/").size()
-                        == Models.all(after).stream()
-                                .mapToInt(each -> Versions.all(after, each).size())
+                        == Stream.concat(
+                                        Models.all(after).stream().map(each -> Versions.all(after, each)),
+                                        active.stream()
+                                                .flatMap(job -> job.search().stream()
+                                                        .flatMap(search -> search.trials().stream())
+                                                        .map(trial -> Searches.versionsOf(after, job, trial))))
+                                .mapToInt(List::size)
                                 .sum(),
                 "Promise 3: a version was committed after its model was dropped");
+        for (Job job : Jobs.withTrials(before).stream().filter(Job::isActive).toList()) {
+            Model trained = job.recipe().orElseThrow().model();
+            trained.options()
+                    .validation()
+                    .ifPresent(rules -> new CheckReferee(world, this, trained, rules).decided(before, after));
+            if (job.trainsTrial()) {
+                checkTrial(proposer, before, after, job);
+            } else if (job.search().isPresent()) {
+                Jobs.find(after, job.id()).ifPresent(ended -> checkAdoption(proposer, before, job, ended));
+            }
+        }
         for (Model each : Models.all(after)) {
             for (Version version : Versions.all(after, each)) {
                 Optional<Version> was = Versions.find(before, each, version.number());
@@ -190,6 +223,10 @@ final class Referee implements World.Witness {
                                     || Jobs.activeOn(before, each).isPresent(),
                             "Promise 3: the record of version %d was changed after its job had ended",
                             version.number());
+                } else if (version.madeFrom(each.name(), Version.Origin.Kind.TRIAL)
+                        .isPresent()) {
+                    world.check(
+                            byManifest.containsKey(version.manifest()), "Promise 3: no search ended with this trial");
                 } else if (version.origin().isPresent()) {
                     world.check(Jobs.activeOn(after, each).isEmpty(), "Promise 4: a version was restored under a job");
                     checkCopy(proposer, before, each, version);
@@ -202,9 +239,71 @@ final class Referee implements World.Witness {
         }
         for (Job job : Jobs.all(after)) {
             if (!job.isActive() && Jobs.find(before, job.id()).orElseThrow().isActive()) {
-                checkEnd(job, before, after, model.orElseThrow());
-                checkPublication(proposer, job, before, after, model.orElseThrow());
+                if (job.search().isPresent()) {
+                    searches.ended(job, before, after, model.orElseThrow());
+                } else {
+                    checkEnd(job, before, after, model.orElseThrow());
+                    checkPublication(proposer, job, before, after, model.orElseThrow());
+                }
             }
+        }
+    }
+
+    private void checkTrial(Boot proposer, Snapshot before, Snapshot after, Job trial) {
+        Model model = trial.recipe().orElseThrow().model();
+        if (Versions.all(before, model).isEmpty()) {
+            // A leader whose best version is lost begins anew.
+            expectedByModel.remove(model.id());
+        }
+        for (Version version : Versions.all(after, model)) {
+            if (!byManifest.containsKey(version.manifest())) {
+                checkCommit(proposer, before, trial, version);
+                searches.committed(trial, version);
+            }
+        }
+    }
+
+    /** The best trial of a search that has just ended, which may be let go in the same change. */
+    private void checkAdoption(Boot proposer, Snapshot before, Job search, Job ended) {
+        ended.ending().flatMap(Job.Ending::version).filter(search::hasMade).ifPresent(version -> {
+            checkSaved(proposer, before, version);
+            Trial winner = ended.search().flatMap(Search::winner).orElseThrow();
+            Expected best = Searches.versionsOf(before, search, winner).stream()
+                    .filter(kept ->
+                            kept.number() == version.origin().orElseThrow().version())
+                    .map(kept -> byManifest.get(kept.manifest()))
+                    .findFirst()
+                    .orElseThrow();
+            world.check(best.fingerprint.equals(version.fingerprint()), "Promise 3: a trial was given other bits");
+            SortedMap<Long, Expected> history = expectedByModel.computeIfAbsent(
+                    search.recipe().orElseThrow().model().id(), _ -> new TreeMap<>());
+            Set<Long> passedOver = new HashSet<>();
+            if (!history.isEmpty() && history.lastKey() > 0) {
+                passedOver.addAll(history.lastEntry().getValue().restores);
+                LongStream.rangeClosed(history.lastKey() + 1, version.number()).forEach(passedOver::add);
+            }
+            history.put(version.number(), new Expected(best.fingerprint, best.state, best.source, passedOver));
+            byManifest.put(version.manifest(), history.get(version.number()));
+        });
+    }
+
+    /** A version that takes files over counts their copies anew, so only a fault after its own manifest excuses a missing one. */
+    private void checkRealCopies(Version version, long saved) {
+        // A restore knowingly goes on from a history that is lost.
+        for (String file : FileRef.names(
+                VersionManifest.parse(manifests.get(version.manifest())).stateFiles())) {
+            long machines = world.servers.stream()
+                    .filter(server ->
+                            server.disk.has(file) || wipedAt.row(file).getOrDefault(server.machine, -1L) >= saved)
+                    .map(server -> server.machine)
+                    .distinct()
+                    .count();
+            world.check(
+                    machines >= 2,
+                    "Promise 1: version %d took over file %s, which is on %d machines",
+                    version.number(),
+                    file,
+                    machines);
         }
     }
 
@@ -219,6 +318,9 @@ final class Referee implements World.Witness {
                     machinesWith(file));
         }
         long saved = syncedAt.get(version.manifest().toString());
+        if (version.origin().isPresent()) {
+            checkRealCopies(version, saved);
+        }
         List<Member> members = Member.allIn(before);
         long inTouch = members.stream()
                 .filter(member -> answeredAt.getOrDefault(List.of(proposer.server, member.id()), -1L) >= saved)
@@ -246,7 +348,9 @@ final class Referee implements World.Witness {
             world.check(
                     Versions.all(before, model).isEmpty()
                             && version.number() == origin.version()
-                            && history.keySet().stream().allMatch(earlier -> best.equals(Optional.of(earlier))),
+                            && history.keySet().stream()
+                                    .allMatch(earlier -> best.equals(Optional.of(earlier))
+                                            || version.unchecked().contains(earlier)),
                     "Promise 3: a clone starts with more than its original's version and the best before that");
             history.put(version.number(), original);
             return;
@@ -346,7 +450,7 @@ final class Referee implements World.Witness {
     }
 
     /** Whether a result is no better than a constant, or worse than the published version, by itself or with the declines before it. */
-    private boolean isTooBad(Version result, Optional<Version> incumbent, Job job) {
+    boolean isTooBad(Version result, Optional<Version> incumbent, Job job) {
         TrainingRecipe recipe = job.recipe().orElseThrow();
         long tonight = Long.parseLong(recipe.source().snapshot());
         float loss = ToyValidator.loss(result, tonight);

@@ -68,6 +68,9 @@ final class Saboteur {
         for (int kinds = 1 + world.random.nextInt(6); kinds > 0; kinds--) {
             repertoire.add(world.any(world.withSickNodes && kinds % 2 == 1 ? Fault.OF_SICK_NODES : Fault.USUAL));
         }
+        if (world.withSearches) {
+            repertoire.addAll(List.of(Fault.LOST_DISK, Fault.LOST_DISK, Fault.ANNOUNCED_RESTART));
+        }
     }
 
     void strikeFor(Duration duration) {
@@ -175,7 +178,7 @@ final class Saboteur {
         crash(server, Server::losePower);
         List<String> files = server.disk.names();
         how.accept(server);
-        referee.noteDestroyed(files);
+        referee.noteWiped(server, files);
     }
 
     private void slow(Server server, Measure what, long millis) {
@@ -239,10 +242,13 @@ final class Saboteur {
 
     private void after(long nanos, Runnable action) {
         unhealed++;
+        world.troubledAt = Long.MAX_VALUE;
         world.scheduler.spawn(world.ether, () -> {
             world.scheduler.pass(nanos);
             action.run();
-            unhealed--;
+            if (--unhealed == 0) {
+                world.troubledAt = world.now();
+            }
         });
     }
 }

@@ -45,13 +45,18 @@ final class Simulation {
         return this;
     }
 
+    Simulation withSearches() {
+        world.withSearches = true;
+        return withSickNodes();
+    }
+
     /** How often each thing happened. */
     Map<String, Integer> run() {
         world.run(() -> {
             startCluster();
             clients.start();
             new StallWatch(world).start();
-            new Saboteur(world, referee).strikeFor(Duration.ofSeconds(45));
+            new Saboteur(world, referee).strikeFor(Duration.ofSeconds(world.withSearches ? 90 : 45));
             clients.stop();
             world.log("all faults have ended");
             recover();

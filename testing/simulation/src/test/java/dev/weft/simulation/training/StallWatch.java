@@ -19,7 +19,7 @@ final class StallWatch {
     private static final int SILENT_LOOKS_MAX = 15;
 
     /** Where a job was seen to stand. If the same is seen again, nothing has happened. */
-    private record Position(Boot leader, Job job, long iteration, long committed, String activity) {}
+    private record Position(Boot leader, Job job, long iteration, long committed, String activity, long written) {}
 
     private final World world;
     private final Map<Position, Integer> silentLooks = new HashMap<>();
@@ -57,11 +57,12 @@ final class StallWatch {
                     job.recipe()
                             .map(recipe -> Versions.latestNumber(snapshot, recipe.model()))
                             .orElse(-1L),
-                    status.activity().orElse(""));
+                    status.activity().orElse(""),
+                    job.search().isPresent() ? world.signsOfWriting : 0);
             if (status.stalledBecause().isPresent()) {
                 world.count("explained stall");
                 silentLooks.remove(position);
-            } else {
+            } else if (world.now() >= world.scannedUntil) {
                 world.check(
                         silentLooks.merge(position, 1, Integer::sum) <= SILENT_LOOKS_MAX,
                         "Job %d stands still, and does not say why: %s",

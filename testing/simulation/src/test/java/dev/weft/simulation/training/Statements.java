@@ -1,6 +1,7 @@
 package dev.weft.simulation.training;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.simulation.time.Jdk;
 import dev.weft.simulation.training.world.Boot;
@@ -14,17 +15,20 @@ import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.job.records.TrainRequest;
+import dev.weft.training.job.records.Trial;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.VersionSelector;
+import dev.weft.training.version.Versions;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** What the SQL layer does for a client, on one gateway. */
 record Statements(World world, Boot gateway) {
@@ -106,6 +110,16 @@ record Statements(World world, Boot gateway) {
                 new TrainRequest(extent, commitEvery, nodes, !publish, "ada", "query", Jdk.now()));
     }
 
+    void search(TrainRequest.Extent extent, int trials) {
+        gateway.training.search(
+                Models.get(gateway.catalog().snapshot(), MODEL),
+                new TrainRequest(extent, 0, 2, false, "ada", "query", Jdk.now()),
+                IntStream.rangeClosed(1, trials)
+                        .mapToObj(number ->
+                                Trial.of(number, Map.of("hidden", List.of(8, 2 * number)), Trial.State.WAITING))
+                        .toList());
+    }
+
     void stop() {
         gateway.training.stop(ModelRef.toAnyNamed(MODEL));
     }
@@ -115,9 +129,13 @@ record Statements(World world, Boot gateway) {
     }
 
     void cloneOrReplace(String name, String original, VersionSelector version) {
-        Model model = Models.get(gateway.catalog().snapshot(), original);
-        Model clone = new Model(
-                name, Long.toHexString(world.random.nextLong()), Jdk.now(), model.definition(), model.inputs());
+        Snapshot snapshot = gateway.catalog().snapshot();
+        Model model = Models.get(snapshot, original);
+        Model base = version.equals(VersionSelector.LATEST)
+                ? model
+                : model.goingOnFrom(Versions.definedFor(snapshot, model, Versions.get(snapshot, model, version)));
+        Model clone =
+                new Model(name, Long.toHexString(world.random.nextLong()), Jdk.now(), base.definition(), base.inputs());
         versions().clone(model, version, clone, UnaryOperator.identity());
     }
 }

@@ -58,6 +58,27 @@ final class TrainingSimulationTest {
         }
     }
 
+    @Test
+    void keepsThemInSearchesThatAreStoppedWhileNodesLeaveAndLoseTheirDisks() {
+        Map<String, Long> totals = Seeds.run(
+                Seeds.count(30),
+                seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING, true)
+                        .withSearches()
+                        .run());
+        if (!Seeds.REPLAYING) {
+            assertThat(totals)
+                    .containsKeys(
+                            "finished search",
+                            "stopped search",
+                            "published search",
+                            "withheld search",
+                            "skipped check",
+                            "check made up",
+                            "LOST_DISK",
+                            "verdict AWAY");
+        }
+    }
+
     private static void runSchedules(boolean publishing, String... mustHappen) {
         Map<String, Long> totals = Seeds.run(
                 Seeds.count(40), seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING, publishing).run());
@@ -94,7 +115,9 @@ final class TrainingSimulationTest {
 
     private static Optional<String> verdict(long seed, Plant plant) {
         try {
-            new Simulation(seed, Optional.of(plant), false).run();
+            boolean searching = plant == Plant.STOPPED_SEARCH_COUNTS_NO_COPIES;
+            var simulation = new Simulation(seed, Optional.of(plant), false, searching);
+            (searching ? simulation.withSearches() : simulation).run();
             return Optional.empty();
         } catch (AssertionError failure) {
             return Optional.of("Seed %d: %s".formatted(seed, failure.getMessage()));

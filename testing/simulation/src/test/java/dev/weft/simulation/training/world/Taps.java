@@ -43,8 +43,14 @@ public final class Taps {
     }
 
     public static Runnable signOfProgress() {
-        ProgressWatch watch = World.current().watchByStrand.get(Jdk.currentThread());
-        return watch == null ? () -> {} : watch::moved;
+        World world = World.current();
+        ProgressWatch watch = world.watchByStrand.get(Jdk.currentThread());
+        return () -> {
+            if (watch != null) {
+                world.signsOfWriting++;
+                watch.moved();
+            }
+        };
     }
 
     public static double measureFlops() {

@@ -1,5 +1,7 @@
 package dev.weft.simulation.training.world;
 
+import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.simulation.time.Jdk;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -13,11 +15,15 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 
 /** Stands in for the held-out rows. They are a copy of the source's one number, and a loss is a hash of that and of the weights. */
 public record ToyValidator(Store store) implements Validator {
+    private static final Duration LONG_SCAN = Duration.ofSeconds(40);
+
     /** From 1 to 1.1, so that a version is as often better than another as worse. */
     public static float loss(Version version, long source) {
         return 1 + Math.floorMod(SplitMix.mix(version.fingerprint().hashCode() * 31L + source), 100) / 1000f;
@@ -26,6 +32,7 @@ public record ToyValidator(Store store) implements Validator {
     @Override
     public FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease) {
         return drawn.map(Version.HeldOut::rows).filter(this::isReadable).orElseGet(() -> {
+            scan(World.current());
             ByteBuffer rows = ToyFeeds.encode(sourceOf(recipe));
             FileRef file = store.write(lease, CopyPlacement.table(), rows).ref();
             return Taps.writeManifest(store, lease, CopyPlacement.table(), new Manifest(List.of(file), new byte[0]))
@@ -66,6 +73,20 @@ public record ToyValidator(Store store) implements Validator {
     @Override
     public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
         return loss(version, sourceOf(recipe));
+    }
+
+    /** Some scans outlast the patience of a stop. */
+    private static void scan(World world) {
+        ProgressWatch watch = world.watchByStrand.get(Jdk.currentThread());
+        if (world.withSearches && watch != null && world.random.nextInt(3) == 0) {
+            try (var _ = watch.during(
+                    () -> ProgressWatch.follow(() -> ProgressWatch.Reading.ofQuery(world.now(), "a scan")))) {
+                world.scannedUntil = world.now() + LONG_SCAN.toNanos();
+                Jdk.sleep(LONG_SCAN);
+            } catch (InterruptedException _) {
+                throw new CancellationException("The scan was cancelled");
+            }
+        }
     }
 
     private boolean isReadable(FileRef rows) {

@@ -55,6 +55,18 @@ public final class World extends SimulatedWorld {
     /** Whether nodes report the times of their disks and links, and may be slow or be announced to be away. */
     public boolean withSickNodes;
 
+    /** Whether users search and often stop, scans for held-out rows may be long, and nodes both leave and lose their disks. */
+    public boolean withSearches;
+
+    /** When the latest long scan ends. Until then its job is at work, though it gets no further. */
+    public long scannedUntil;
+
+    /** How often the files that a driver writes have moved on. A search may write many files again, each to a slow disk. */
+    public long signsOfWriting;
+
+    /** When a fault was last at work. */
+    public long troubledAt;
+
     /** Whether tiles have shapes but no values, so that a model of any size fits. */
     public boolean hollow;
 
@@ -100,6 +112,11 @@ public final class World extends SimulatedWorld {
         }
         serversByAddress.put(server.address, server);
         return server;
+    }
+
+    /** Whether the last fault is so long past that no failure can come from it. */
+    public boolean isWell() {
+        return now() - Duration.ofSeconds(15).toNanos() > troubledAt;
     }
 
     public List<Server> gateways() {
