@@ -31,6 +31,8 @@ import java.util.function.Supplier;
  */
 public final class GroupChooser {
 
+    private static final String MISLAID_ADVICE =
+            "Put the disks back, drop the tables and models that are lost, or add a machine";
     private static final int ATTEMPTS_MAX = 10;
 
     /** Keeps group ids short, since one is part of every file reference. */
@@ -73,8 +75,7 @@ public final class GroupChooser {
      * @throws StoreException if the cluster is too small even with all its nodes up, or has none but {@link StandIns}
      */
     public Optional<Choice> choose(CopyPlacement placement, long salt, Set<String> avoided) {
-        Predicate<Member> isUsable =
-                member -> cluster.membership().isAlive(member.id()) && !avoided.contains(member.id());
+        Predicate<Member> isUsable = usableWithout(avoided);
         Snapshot snapshot = view.atLeast(0);
         for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
             Optional<List<Member>> members = plannedTriple(snapshot, placement, salt, isUsable);
@@ -96,6 +97,23 @@ public final class GroupChooser {
             snapshot = view.atLeast(register(snapshot, members.get(), placement.copies()));
         }
         return Optional.empty();
+    }
+
+    /** A sentence for the error of a write, if enough machines would take it but all are {@link StandIns}. */
+    public Optional<String> whyTheRestWillNotDo(Set<String> avoided) {
+        Snapshot snapshot = view.current();
+        List<Member> storing = storing(snapshot, usableWithout(avoided));
+        List<Member> usable = storing.stream().filter(usableWithout(avoided)).toList();
+        if (machines(usable) < 2
+                || !standIns.among(storing, snapshot)
+                        .containsAll(usable.stream().map(Member::id).toList())) {
+            return Optional.empty();
+        }
+        return Optional.of("The other machines started without the disks that hold some files. " + MISLAID_ADVICE);
+    }
+
+    private Predicate<Member> usableWithout(Set<String> avoided) {
+        return member -> cluster.membership().isAlive(member.id()) && !avoided.contains(member.id());
     }
 
     /** Seals a group that a holder has found full, unless it has changed since it was chosen. */
@@ -226,12 +244,14 @@ public final class GroupChooser {
         if (standIns.cameTogether(storing, fresh)) {
             throw new StoreException(
                     Reason.TOO_FEW_MACHINES,
-                    "Nothing was written: %s started without the disks that hold some files, and no other machine can take a copy. Put the disks back, drop the tables and models that are lost, or add a machine"
-                            .formatted(storing.stream()
-                                    .map(Member::machine)
-                                    .distinct()
-                                    .sorted()
-                                    .collect(joining(", "))));
+                    "Nothing was written: %s started without the disks that hold some files, and no other machine can take a copy. %s"
+                            .formatted(
+                                    storing.stream()
+                                            .map(Member::machine)
+                                            .distinct()
+                                            .sorted()
+                                            .collect(joining(", ")),
+                                    MISLAID_ADVICE));
         }
     }
 

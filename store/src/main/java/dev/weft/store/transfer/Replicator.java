@@ -107,11 +107,13 @@ public final class Replicator {
                     cluster.clock().sleep(PAUSE);
                 }
             }
+            String problem = setback.problem()
+                    + chooser.whyTheRestWillNotDo(avoided).map(". "::concat).orElse("");
             if (setback.verdict() == Verdict.DISK_FULL) {
-                throw new StoreException(Reason.DISK_FULL, setback.problem());
+                throw new StoreException(Reason.DISK_FULL, problem);
             }
             throw new StoreException(
-                    Reason.TOO_FEW_MACHINES, "Too few machines can take a copy of a new file: " + setback.problem());
+                    Reason.TOO_FEW_MACHINES, "Too few machines can take a copy of a new file: " + problem);
         }
 
         private boolean copyTo(Choice choice, int attempt) throws InterruptedException {

@@ -809,6 +809,21 @@ final class StoreNodeTest {
     }
 
     @Test
+    void aWriteThatOnlyStandInsCouldTakeSaysWhatToDo() throws IOException {
+        start(2);
+        commit("old", CopyPlacement.modelVersion());
+        start(1);
+        replaceDisks(0, 1);
+        nodes.removeLast().cluster().close();
+
+        assertThatThrownBy(() -> commit("new", CopyPlacement.modelVersion()))
+                .hasMessageContaining("Put the disks back, drop the tables and models that are lost, or add a machine");
+        start(1);
+        assertThat(store(0).readAll(commit("new", CopyPlacement.modelVersion())))
+                .isEqualTo(bytes);
+    }
+
+    @Test
     void disksThatAreLostOneAfterAnotherStopNoWriteThoughEachTookAFileAlong() throws IOException {
         start(4);
         commit(0, "first", CopyPlacement.modelVersion());
