@@ -178,10 +178,10 @@ public final class LocalNodes {
                 && ask(gateway, "SHOW SCHEMAS").isPresent();
     }
 
-    /** Whether the nodes have started, and get no queries only because they are sick or draining. */
+    /** Whether the nodes have started, and get no queries only because they are sick, away or draining. */
     private boolean areAvoided(List<Integer> nodes, int gateway) {
         String avoided =
-                "SELECT split_part(address, ':', 2) FROM weft.system.nodes WHERE serving AND (health = 'sick' OR state = 'draining')";
+                "SELECT split_part(address, ':', 2) FROM weft.system.nodes WHERE serving AND (health IN ('sick', 'away') OR state = 'draining')";
         return nodesAt(gateway, avoided)
                 .filter(found -> found.containsAll(nodes))
                 .isPresent();
