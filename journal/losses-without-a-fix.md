@@ -85,3 +85,21 @@ One gateway cannot grow to three: the newcomers wait and say why. Three faults s
 - **Workers that were well were named as absent,** by a round that its caller's deadline had cut short.
 
 The error still begins with "no majority of the gateways answers", before it names the workers. A gateway that starts while its jury is silent refuses connections, and says why only in its log.
+
+## The third reading
+
+The rule is now that a cost in speed or availability is no reason to leave a loss. Only the three premises are.
+
+| Loss | Verdict |
+|---|---|
+| A resumed gateway beside too few workers | The two runs above are still the same in every bit. No fix |
+| An absent gateway has missed a time with fewer than three workers | That time is the case above |
+| The only gateway's later changes | They go with their only copy. No fix |
+| A gateway and a witness are resumed together | Among three workers, two sides that must both serve share just such a pair, so there is no fix. Among more, larger quorums of witnesses would keep the three premises. They would break a fourth promise, that two gateways serve unless most witnesses are lost. Not built |
+| Most gateways are resumed | A panel that binds even while all gateways answer would stop them, and would keep the three premises. It would break a fifth promise, that running gateways which are all present need no worker, since to them a resume is a pause. The control of Q6 demands that. Not built. The first worker that has seen more stops them |
+| A resume within 100 ms, and a clone beside one witness | These were costs and oversights, and are [both](bugs/read-missed-a-change-just-after-a-resume.md) [mended](bugs/single-witness-helped-a-gateway-and-its-clone.md) |
+| Old disks under most gateways | [Mended](bugs/gateways-served-before-their-workers-came.md) for changes that most workers have saved. If only one has, and it is down, the run is the same as a plain restart with one worker down. We take *serving* to demand that start, unless that worker is the only one |
+| All gateways empty, and no worker speaks | That is a first start, in every bit. Only a step by which operators found a cluster would tell them apart, and every documented start lacks one |
+| A recovery from a catalog older than the kept files | Nobody knows which old copies exist, so only keeping every file for ever would do, and disks are finite. What is missing had been dropped or replaced by a confirmed change, reads of it fail, and [the operator is asked first](bugs/recovery-from-an-old-disk-names-deleted-files.md). A draining node hands over the copies that it finds (`StoreNodeTest`), and one that has left keeps its own for a day |
+
+Nobody else has checked this table yet.

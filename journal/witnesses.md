@@ -74,7 +74,7 @@ are cut off, are resumed from earlier snapshots, and get old and empty disks. Wi
 Each commit is compared with all that was ever confirmed, and each read with what was confirmed before it began. Then the faults end,
 and the cluster must serve: whole, without a gateway and a worker, and after another restart.
 
-The model has no images, no change of voters, no `weft recover`, no incarnations and no unsynced entries. It is a search, and no proof.
+The model has no images, no change of voters, no incarnations and no unsynced entries. It is a search, and no proof.
 `AbsentGatewayTest`, `ResumedGatewayTest` and `ReplicaTest` run the wiring on Ratis. No test resumes a real process.
 
 **Our first scheduler was too kind.** It struck at random moments, passed 6,000 schedules, and caught only 8 of 16 planted faults in
@@ -143,10 +143,10 @@ A new appender now begins with nothing acknowledged.
 2. For a resume: every gateway has heard of a panel of three or five, and no smaller one has been named since. Otherwise a resume is
    caught only if a witness that saw the change answers.
 3. A witness is not resumed while a gateway has forgotten, or put back while a gateway is resumed. It may lose its disk.
-4. A resume takes more than 100 ms, and ends the process that it replaces. Otherwise one read could miss a change that was under way at
-   the snapshot. Nothing is lost by that.
-5. With one or two workers, a gateway's clone is not started at its address while the original is alive and another gateway is absent.
-   The absent one is not told of the new [incarnation](consensus.md#a-voter-that-is-there-twice), and one seat does not bind.
+4. A resume ends the process that it replaces. We know of no order that needs this, but the simulation never runs both.
+
+Two more assumptions have been mended away: [that a resume takes over 100 ms](bugs/read-missed-a-change-just-after-a-resume.md), and
+[that no clone rejoins by a single witness](bugs/single-witness-helped-a-gateway-and-its-clone.md).
 
 ## Measured
 
@@ -164,5 +164,5 @@ cores. Each is the median of 400 calls on the leader, in ms, one for each run. R
 With a gateway absent, a commit takes about twice as long, since the witnesses sync after the majority has. With all present the noise is larger
 than any difference. There must be one, since a commit and a read now wait for the slower follower, and not for the faster. Gateways alone do not.
 
-At first a read waited for all that any follower had synced. Beside 16 writers it then took 4.5 and 9.7 ms, against 0.7. Followers now report only
-what they had synced 100 ms ago, which is the fourth assumption.
+At first a read waited for all that any follower had synced. Beside 16 writers it then took 4.5 and 9.7 ms, against 0.7. For one release followers reported only
+what they had synced 100 ms ago. We took that back, since it could give a wrong answer.

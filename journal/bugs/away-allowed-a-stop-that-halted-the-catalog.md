@@ -11,6 +11,6 @@
 
 **Cause.** It had a rule of its own, which counted only the gateways that were members and served SQL.
 
-**Fix.** The leader judges by the rules that decide its commits (`LeaveRule`), and counts a follower only if that has synced the last commit. Drains do not ask it yet.
+**Fix.** The leader judges by the rules that decide its commits (`LeaveRule`), and counts a follower only if that has synced the last commit. [Drains ask it too](drain-did-not-ask-the-catalog.md).
 
 **Cost.** `system.nodes` calls the leader once for each node that is about to leave.

@@ -1,16 +1,16 @@
-# With one gateway down, a crash of another together with the only worker can stop the catalog until the first returns
+# With one gateway down, a crash of another while the only worker was out of reach could stop the catalog until the first returned
 
 - **Area:** catalog
 - **Class:** HANG
-- **State:** open
+- **State:** fixed
 - **Found by:** a reviewer of the witnesses
 - **Reproduction:** none
 - **Test:** `RejoinRuleTest.anEmptyPanelThatWasNeverCommittedKeepsNoRestartFromTheWitness`
 
 **How it showed.** The leader named an empty panel that could not commit. The restarted follower then did not ask the witness.
 
-**Cause.** A restart needs every panel in the newest log to answer for it, and an empty one answers for nobody.
+**Cause.** A restart needed every panel in the newest log to answer for it, and an empty one answers for nobody.
 
-**Fix.** None yet. The leader makes sure of a quorum before it names a panel, which only [narrows the moment](../witnesses.md#the-second-reader).
+**Fix.** The gateway that named it knows that it was never committed, and leaves it out of what it tells. Nobody else may, since its leader may have committed it and gone on without the witness. If the worker has restarted too, the stop remains, because both may be on old disks.
 
-**Until it is fixed.** Bring the absent gateway back, or keep three workers.
+**Cost.** None.

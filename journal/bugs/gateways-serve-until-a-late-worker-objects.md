@@ -1,16 +1,16 @@
-# If most gateways start on old disks, or all on empty ones, they serve without their later changes unless a worker objects within seconds
+# If most gateways start on old disks, or all on empty ones, they can serve while the workers that know better are down
 
 - **Area:** catalog
 - **Class:** LOSS
 - **State:** open
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
-- **Test:** `CatalogRecoveryTest.theOnlyGatewayOnAnOldDiskWaitsForAWorkerThatComesLate`
+- **Test:** `CatalogRecoveryTest.theOnlyGatewayOnAnOldDiskWaitsForTheOneWorkerThatKnowsBetter`
 
-**How it showed.** The only gateway starts on an old copy of its folder while its worker is down, and confirms writes. When the worker returns, one of two histories must be given up.
+**How it showed.** One of two workers is down while a change is made. The only gateway is put back, and starts beside that worker alone. It serves until the other returns.
 
-**Cause.** Only workers [can tell](old-disks-under-most-gateways-go-unnoticed.md), and the gateways wait five seconds for them, or [three if empty](empty-gateways-founded-a-second-cluster.md). No worker has saved the last 2.5 s.
+**Cause.** Gateways wait for [half of their workers](gateways-served-before-their-workers-came.md), and [empty ones](empty-gateways-founded-a-second-cluster.md) know of none. After a loss of power, no worker has the last 2.5 s.
 
-**Fix.** None yet. Gateways that start together could wait for most of the workers that their catalog names. Empty ones know of none.
+**What was tried.** To wait for every worker would let one dead worker keep a cluster from starting. [The argument](../losses-without-a-fix.md#the-third-reading) has not had a second reader.
 
 **Until it is fixed.** Start the workers before any gateways whose disks were replaced or put back.

@@ -1,16 +1,17 @@
-# After a leader is resumed from a snapshot, `weft recover` can give up its last confirmed changes although a running gateway has them
+# After a leader was resumed from a snapshot, `weft recover` could give up its last confirmed changes although a running gateway had them
 
 - **Area:** catalog
 - **Class:** LOSS
-- **State:** open
+- **State:** fixed
 - **Found by:** the simulation of witnesses
 - **Reproduction:** none
-- **Test:** `ResumedGatewayTest.aRecoveryTakesTheConfirmedBranchEvenIfItsHolderWasNeverTold`
+- **Test:** `ResumedGatewayTest.aRecoveryGivesUpNeitherOfTwoBranchesIfOnlyTheWitnessesKnowWhichWasConfirmed`, `WitnessSimulationTest.racksSlowDisksAndRecoveriesLoseNothingThatARunningGatewayHas`
 
-**How it showed.** A leader confirms a change with one follower and the witnesses, and is resumed before that follower learns of the commit. It writes another branch to the third gateway, and the witnesses are lost. A recovery takes the branch that most gateways have.
+**How it showed.** A leader confirmed a change with one follower and the witnesses, and was resumed before that follower learned of the commit. It wrote another branch to the third gateway, and the witnesses were lost. A recovery took the branch that most gateways had.
 
-**Cause.** A recovery [prefers the branch that a gateway knows to be confirmed](recovery-passed-over-a-running-gateway.md). Here only the witnesses knew.
+**Cause.** A recovery [kept only what a gateway knew to be confirmed](recovery-passed-over-a-running-gateway.md). Here only the witnesses knew.
 
-**Fix.** None yet. The command could ask the witnesses that still run, and otherwise have the operator choose.
+**Fix.** Each gateway also shows the entries beyond its last known commit, and any of those may be confirmed. One that lacks some takes them before it may vote. If two such ends have parted, the command names both and changes nothing, also with `--yes`. The witnesses settle it when they return, or the operator takes one branch away.
+The first test demanded that the command pick the confirmed branch by itself. It cannot: a leader that is resumed twice leaves the same logs with the other branch confirmed.
 
-**Until it is fixed.** Boot a restored gateway afresh, and start all workers before a recovery.
+**Cost.** Such a recovery needs the operator's choice.

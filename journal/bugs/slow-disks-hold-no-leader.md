@@ -12,7 +12,7 @@
 
 **Cause.** A vote is synced before it is sent, and counts only within 1.5 s. A leader also steps down if no majority has answered for that long.
 
-**Fix.** None was attempted. A longer limit would slow every failover, and the rule for restarted gateways waits out the same limit, so it cannot simply grow with the disks' delay.
+**Fix.** None was attempted. A longer limit would slow every failover, and the rule for restarted gateways waits out the same limit, so it cannot simply grow with the disks' delay. [The cure for slow witnesses](slow-witnesses-stop-the-catalog.md) does not carry over, since Ratis itself syncs every vote.
 
 **Cost.** None.
 

@@ -18,7 +18,7 @@ The same holds for the history that a catch-up keeps, if that loses its mark.
 
 The cousin was the only gateway of a cluster, which went on without a word when its last segment was lost together with the mark. It now refuses a log without a mark that ends in a finished segment. All the tests were seen to fail without the fix.
 
-Two cases cannot be told from [an old copy of the disk](old-disks-under-most-gateways-go-unnoticed.md), and are treated as one: the only gateway's last segment ends exactly after an entry and its mark is lost, or the mark of one of several is behind after a loss of power and the log is cut beyond it.
+Two cases cannot be told from [an old copy of the disk](old-disks-under-most-gateways-go-unnoticed.md), and are treated as one: the only gateway's last segment ends exactly after an entry and its mark is lost, or the mark of one of several is behind after a loss of power and the log is cut beyond it. [The first has since been mended](cleanly-cut-log-passes-for-whole.md).
 
 **Cost.** A new small file, and two more synced writes at a start without a mark. A sound log that has no mark counts as cut too, as each does at its first start after an upgrade. If `weft recover` is needed before that gateway has caught up, it may go on from the part that was sent, which keeps more changes but [may name deleted files](recovery-from-an-old-disk-names-deleted-files.md).
 The only gateway needs `weft.catalog.accept-damage` if it has no mark and had stopped just between two segments.

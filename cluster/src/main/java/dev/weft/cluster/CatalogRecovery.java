@@ -27,10 +27,10 @@ public final class CatalogRecovery {
 
     private CatalogRecovery() {}
 
-    /** @throws ClusterException if {@link #force} would refuse, because a running gateway does not show its log */
-    public static void checkSurvivors(List<Address> gateways, Secret secret, boolean encrypt) {
+    /** @throws ClusterException if {@link #force} would refuse, lest it give up what a running gateway has */
+    public static Survivors survivors(List<Address> gateways, Secret secret, boolean encrypt) {
         try (SocketRpc rpc = openLinks(secret, encrypt)) {
-            Survivors.among(gateways, rpc);
+            return Survivors.among(gateways, rpc);
         }
     }
 

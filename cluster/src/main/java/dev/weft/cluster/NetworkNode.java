@@ -102,6 +102,10 @@ final class NetworkNode implements ClusterNode {
             disk.reportTo(membership.observations());
             parts.register(new LinkMonitor(membership, rpc)::close);
             if (catalog instanceof RaftCatalog replicated) {
+                membership
+                        .observations()
+                        .watch(() -> Optional.of(Ailment.NO_LEADER)
+                                .filter(_ -> replicated.leader().isEmpty()));
                 parts.register(new LeaderHandover(replicated, membership, succession)::close);
                 parts.register(
                         BackgroundLoop.start("removal", () -> REMOVAL_PERIOD, membership::askAboutRemoval)::close);

@@ -193,12 +193,15 @@ final class AbsentGatewayTest {
         cluster.stop(3);
         await("its death", () -> !cluster.node(0).membership().isAlive(dead));
         assertThat(leaverWaitsFor(4)).contains("another gateway or witness to be back");
+        String needed = cluster.node(4).self().id();
+        assertThatThrownBy(() -> cluster.node(0).membership().remove(needed))
+                .as("the end of a drain")
+                .hasMessageContaining("another gateway or witness to be back");
         cluster.heal();
         await("leave to go", () -> leaverWaitsFor(4).isEmpty());
     }
 
     @Test
-    @KnownBug(value = "gateway-cut-from-the-log-is-shown-as-well", failsWith = "the gateway's trouble")
     void aGatewayThatIsCutOffFromTheLogIsShownAsInTrouble() {
         start(0);
         String id = cluster.node(2).self().id();
@@ -206,10 +209,12 @@ final class AbsentGatewayTest {
         await("its heartbeat", () -> membership.isAlive(id));
         cluster.isolate(2);
         cluster.put(0, "key", "new");
-        assertThatThrownBy(cluster.catalog(2)::snapshot).isInstanceOf(CatalogUnavailable.class);
-        assertThat(membership.verdict(id).reason().orElse(""))
-                .as("the gateway's trouble")
-                .contains("catalog");
+        await(
+                "the gateway's trouble",
+                () -> membership.verdict(id).reason().orElse("").contains("catalog"));
+
+        cluster.heal();
+        await("its end", () -> !membership.verdict(id).reason().orElse("").contains("catalog"));
     }
 
     private Optional<String> leaverWaitsFor(int leaver) {
@@ -234,8 +239,10 @@ final class AbsentGatewayTest {
         start(3);
         cluster.stop(3, 4, 5);
         cluster.put(0, "key", "new");
-        cluster.stop(0, 1, 2);
-        cluster.start(0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.stop(gateway);
+            cluster.start(gateway);
+        }
         assertThat(cluster.get(0, "key")).contains("new");
     }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Lineage;
@@ -425,13 +426,7 @@ final class CatalogRecoveryTest {
 
     @Test
     void aWorkerThatComesLateStillShowsUpAnOldDisk() throws IOException {
-        start(1, 1);
-        // A worker tells the gateway what it has seen, and so sees more, each time that it joins.
-        putTheGatewayBack(() -> {
-            cluster.stop(1);
-            cluster.start(1);
-            cluster.stop(1);
-        });
+        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
         cluster.start(0);
         cluster.count(0, 30);
         cluster.launch(1);
@@ -446,13 +441,62 @@ final class CatalogRecoveryTest {
 
     @Test
     @KnownBug(value = "gateways-serve-until-a-late-worker-objects", failsWith = "a gateway that answers from its past")
+    void theOnlyGatewayOnAnOldDiskWaitsForTheOneWorkerThatKnowsBetter() throws IOException {
+        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
+        assertThatTheGatewayWaitsForTheFirstWorker();
+    }
+
+    @Test
     void theOnlyGatewayOnAnOldDiskWaitsForAWorkerThatComesLate() throws IOException {
         start(1, 1);
+        putTheGatewayBackWhileTheFirstWorkerIsDown();
+        assertThatTheGatewayWaitsForTheFirstWorker();
+
+        cluster.launch(1);
+        await("the doubt", () -> CatalogFiles.of(cluster, 0).logHolds("cluster/doubt"));
+        assertThat(cluster.nodeIfStarted(0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"an empty worker takes its place", "the operator recovers"})
+    void gatewaysThatStartTogetherWaitForTheirOnlyWorkerUntil(String cure) throws IOException {
+        start(3, 1);
+        cluster.stop(3, 0, 1, 2);
+        cluster.launch(0, 1, 2);
+        await(
+                "a gateway to start, or to name the worker",
+                () -> cluster.nodeIfStarted(0).isPresent()
+                        || IntStream.range(0, 3)
+                                .mapToObj(cluster::whyEmptyGatewayWaits)
+                                .anyMatch(why -> why.contains("the workers at " + cluster.address(3))));
+        assertThat(cluster.nodeIfStarted(0)).isEmpty();
+
+        if (cure.equals("the operator recovers")) {
+            cluster.recover();
+        } else {
+            cluster.wipe(3);
+            cluster.start(3);
+        }
+        assertThat(cluster.get(0, "key")).contains("first");
+    }
+
+    private void putTheGatewayBackBesideAWorkerThatKnowsNoBetter() throws IOException {
+        start(1, 2);
+        cluster.stop(2);
+        putTheGatewayBackWhileTheFirstWorkerIsDown();
+        cluster.launch(2);
+    }
+
+    private void putTheGatewayBackWhileTheFirstWorkerIsDown() throws IOException {
+        // A worker tells the gateway what it has seen, and so sees more, each time that it joins.
         putTheGatewayBack(() -> {
             cluster.stop(1);
             cluster.start(1);
             cluster.stop(1);
         });
+    }
+
+    private void assertThatTheGatewayWaitsForTheFirstWorker() {
         cluster.launch(0);
         await(
                 "the gateway to start, or to name the worker",
@@ -466,12 +510,7 @@ final class CatalogRecoveryTest {
 
     @Test
     void aWorkerThatComesAfterAnotherRestartStillShowsUpAnOldDisk() throws IOException {
-        start(1, 1);
-        putTheGatewayBack(() -> {
-            cluster.stop(1);
-            cluster.start(1);
-            cluster.stop(1);
-        });
+        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
         cluster.start(0);
         cluster.count(0, 30);
         cluster.stop(0);
@@ -495,12 +534,7 @@ final class CatalogRecoveryTest {
     /** The test itself leaves the marks of so many leaders, since their elections would take minutes. */
     @Test
     void aWorkerThatWasAwayForHundredsOfLeadersStillShowsUpAnOldDisk() throws IOException {
-        start(1, 1);
-        putTheGatewayBack(() -> {
-            cluster.stop(1);
-            cluster.start(1);
-            cluster.stop(1);
-        });
+        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
         cluster.start(0);
         cluster.count(0, 30);
         leaveMarksAndRestartTheGateway();
@@ -662,19 +696,20 @@ final class CatalogRecoveryTest {
     /** The witness comes late, and has gone again when another gateway takes the lead. */
     @Test
     void aDoubtBindsLaterLeadersAndIsOverruledByTheGatewaysThatRun() throws IOException {
-        start(3, 1);
-        cluster.stop(3, 0, 1, 2);
+        start(3, 2);
+        cluster.stop(4, 3, 0, 1, 2);
         for (int gateway = 0; gateway < 3; gateway++) {
             cluster.backUp(gateway);
         }
-        cluster.start(0, 1, 2);
+        cluster.start(0, 1, 2, 3);
         cluster.put(0, "key", "forgotten");
+        cluster.stop(3);
         cluster.start(3);
         cluster.stop(3, 0, 1, 2);
         for (int gateway = 0; gateway < 3; gateway++) {
             cluster.restore(gateway);
         }
-        cluster.start(0, 1, 2);
+        cluster.start(0, 1, 2, 4);
         cluster.count(0, 10);
 
         cluster.launch(3);
@@ -718,6 +753,26 @@ final class CatalogRecoveryTest {
         assertThat(cluster.node(3).membership().members())
                 .extracting(Member::address)
                 .containsExactlyInAnyOrderElementsOf(cluster.gateways());
+    }
+
+    @Test
+    void gatewaysThatHaveMovedAreRecoveredFromTheOneDiskThatIsLeft() throws IOException {
+        start(3, 0);
+        cluster.stop(0, 1, 2);
+        Files.move(cluster.directory(0), cluster.directory(3));
+        cluster.nameGateways(3, 4, 5);
+        cluster.launch(3, 4, 5);
+        await("the warning", () -> {
+            try {
+                return CatalogRecovery.survivors(cluster.gateways(), TestCluster.SECRET, true)
+                        .moveMayLose();
+            } catch (ClusterException _) {
+                return false;
+            }
+        });
+
+        cluster.recover();
+        assertThat(cluster.get(5, "key")).contains("first");
     }
 
     private void drain(String dead, int through) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Isolated("It sets a system property")
 final class LoneGatewayTest {
     private static final String ACCEPT_DAMAGE = "weft.catalog.accept-damage";
+    private static final String BOTH_MARKS = "confirmed.*";
 
     private TestCluster cluster;
     private CatalogFiles files;
@@ -95,7 +95,7 @@ final class LoneGatewayTest {
         restart();
         cluster.put(0, "key", "vanished");
         cluster.stop(0);
-        Files.delete(files.root().resolve("confirmed"));
+        delete(BOTH_MARKS);
         if (damage.equals("deleted")) {
             Files.delete(files.openSegment());
         } else {
@@ -108,17 +108,23 @@ final class LoneGatewayTest {
         assertThat(cluster.get(0, "key")).contains("whole");
     }
 
-    @Test
-    @KnownBug(value = "cleanly-cut-log-passes-for-whole", failsWith = "the start on a cut log")
-    void aLogThatIsCutBetweenTwoEntriesAndHasLostItsMarkStopsIt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"confirmed", BOTH_MARKS})
+    void aLogThatIsCutBetweenTwoEntriesAndHasLostItsMarkStopsIt(String lost) throws IOException {
         byte[] earlier = Files.readAllBytes(files.openSegment());
         cluster.put(0, "key", "vanished");
         cluster.stop(0);
         Files.write(files.openSegment(), earlier);
-        Files.delete(files.root().resolve("confirmed"));
+        delete(lost);
         assertThat(catchThrowable(() -> cluster.start(0)))
                 .as("the start on a cut log")
                 .hasMessageContaining(ACCEPT_DAMAGE);
+    }
+
+    private void delete(String names) throws IOException {
+        for (Path file : files.named(names)) {
+            Files.delete(file);
+        }
     }
 
     private void startAcceptingDamage() {

@@ -240,7 +240,7 @@ public final class TestCluster implements AutoCloseable {
         copy(root.resolve("backup-" + number), directory(number));
     }
 
-    private static void copy(Path from, Path to) throws IOException {
+    public static void copy(Path from, Path to) throws IOException {
         try (Stream<Path> paths = Files.walk(from)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, to.resolve(from.relativize(path)));

@@ -19,13 +19,20 @@ public final class DurableFiles {
     public static void replace(Path file, byte[] content) throws IOException {
         Path draft = file.resolveSibling("draft-" + file.getFileName() + ".tmp");
         try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
-            ByteBuffer buffer = ByteBuffer.wrap(content);
-            while (buffer.hasRemaining()) {
-                channel.write(buffer);
-            }
+            writeAll(channel, content);
             channel.force(true);
         }
         rename(draft, file);
+    }
+
+    /** Overwrites a file in place, which needs no free space. It must lie within one sector, which is written whole or not at all. */
+    public static void overwrite(Path file, byte[] content, boolean synced) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+            writeAll(channel, content);
+            if (synced) {
+                channel.force(false);
+            }
+        }
     }
 
     /** Renames a synced file, replacing any file that has the new name, and syncs the directory. */
@@ -47,6 +54,13 @@ public final class DurableFiles {
     public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, READ)) {
             channel.force(true);
+        }
+    }
+
+    private static void writeAll(FileChannel channel, byte[] content) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(content);
+        while (buffer.hasRemaining()) {
+            channel.write(buffer);
         }
     }
 }

@@ -127,6 +127,11 @@ public interface Catalog {
      */
     boolean isLeader();
 
+    /** On a gateway, for how long it has known no leader. Elsewhere it is zero. */
+    default Duration timeWithoutLeader() {
+        return Duration.ZERO;
+    }
+
     /** On a gateway that takes part in the catalog, how many gateways have a vote. Elsewhere it is zero. */
     default int voterCount() {
         return 0;
@@ -135,6 +140,11 @@ public interface Catalog {
     /** On a gateway, what must happen before the catalog could go on without a node, if just those others stayed. */
     default Optional<String> leaverWaitsFor(Address leaver, Set<Address> staying) {
         return Optional.empty();
+    }
+
+    /** Whether the only gateway's answers have lately had to wait for its witnesses' disks. */
+    default boolean awaitsSlowWitnesses() {
+        return false;
     }
 
     /** Whether this gateway is part of the way through catching up, so that a recovery would go on from before that. */

@@ -10,6 +10,10 @@ import java.time.Duration;
  */
 public final class CatalogRetries {
     public static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** How long a call waits for disks that are slow. One that takes longer counts as failed. */
+    public static final Duration SLOW_DISK_PATIENCE = Duration.ofSeconds(30);
+
     private static final Duration PAUSE = Duration.ofMillis(40);
 
     private CatalogRetries() {}

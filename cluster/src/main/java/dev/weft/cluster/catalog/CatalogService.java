@@ -14,6 +14,7 @@ public final class CatalogService {
             new Endpoint<>("catalog.commit", Transaction.class, TransactionOutcome.class);
 
     static final Endpoint<Instant, Instant> SETTLE = new Endpoint<>("catalog.settle", Instant.class, Instant.class);
+    static final Endpoint<Void, Boolean> IS_SLOW = new Endpoint<>("catalog.is-slow", Void.class, Boolean.class);
 
     private static final int INDEXES_MAX = 8;
 
@@ -34,6 +35,7 @@ public final class CatalogService {
         rpc.handle(READ, this::read);
         rpc.handle(COMMIT, catalog::commit);
         rpc.handle(SETTLE, catalog::settleUpTo);
+        rpc.handle(IS_SLOW, _ -> catalog.awaitsSlowWitnesses());
     }
 
     private Delta read(Delta.Since since) {

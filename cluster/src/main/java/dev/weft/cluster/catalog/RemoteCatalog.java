@@ -6,6 +6,7 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.Unreachable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -98,6 +99,13 @@ public final class RemoteCatalog implements Catalog {
             try {
                 return rpc.call(gateway, endpoint, request, deadline.remainingUpTo(ATTEMPT_TIMEOUT));
             } catch (ClusterException e) {
+                // A call that begins afresh would wait for a later revision each time.
+                if (candidates.size() == 1
+                        && e instanceof Unreachable
+                        && !deadline.passed()
+                        && rpc.call(gateway, CatalogService.IS_SLOW, null, deadline.remainingUpTo(ATTEMPT_TIMEOUT))) {
+                    return rpc.call(gateway, endpoint, request, CatalogRetries.SLOW_DISK_PATIENCE);
+                }
                 gatewayIndex = index + 1;
                 throw e;
             }

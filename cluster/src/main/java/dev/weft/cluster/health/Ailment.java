@@ -14,6 +14,7 @@ public enum Ailment {
     DOWN(Standing.DOWN, "it does not answer", Duty.values()),
     DISK_FAILING(Standing.SICK, "its disk fails or does not answer", Duty.values()),
     DISK_FULL(Standing.SICK, "its disk is full", NEW_FILES, QUERIES, TRAINING, LEADING),
+    NO_LEADER(Standing.SICK, "the catalog's leader does not reach it", LEADING),
     /** A new leader costs every job an attempt, and a client must not be able to cause that with stuck queries. */
     QUERIES_STUCK(Standing.SICK, "all its threads for queries are stuck", QUERIES),
     PAUSES(Standing.SICK, "it keeps falling silent", Duty.values()),

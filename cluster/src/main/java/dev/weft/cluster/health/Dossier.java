@@ -11,9 +11,13 @@ final class Dossier {
     /** The time over which silences are averaged. One pause is forgotten before it can prove anything. */
     private static final double SILENCE_MEMORY_MILLIS = 6_000;
 
+    /** After an election, a gateway needs a moment to hear of it and to say so. */
+    private static final long LEFT_OUT_MILLIS_MAX = 4_000;
+
     private final Map<Ailment, Charge> charges = new EnumMap<>(Ailment.class);
     private boolean alive = true;
     private long silentMillis;
+    private long leftOutMillis;
     private double silentShare;
     private Optional<String> boot = Optional.empty();
     private Evidence evidence = Evidence.NONE;
@@ -45,6 +49,11 @@ final class Dossier {
         if (alive && boot.isPresent()) {
             silentShare += ((silentMillis > overdueMillis ? 1 : 0) - silentShare) * millis / SILENCE_MEMORY_MILLIS;
         }
+    }
+
+    /** @param led whether the judge's own gateway knows a leader. Without one, no gateway is worse off than the others */
+    void passUnderLeader(long millis, boolean led) {
+        leftOutMillis = led && evidence.admitted().contains(Ailment.NO_LEADER) ? leftOutMillis + millis : 0;
     }
 
     void takeForDown() {
@@ -87,6 +96,9 @@ final class Dossier {
         }
         Map<Ailment, String> findings = new EnumMap<>(Ailment.class);
         evidence.admitted().forEach(ailment -> findings.put(ailment, ""));
+        if (leftOutMillis <= LEFT_OUT_MILLIS_MAX) {
+            findings.remove(Ailment.NO_LEADER);
+        }
         charges.forEach((ailment, charge) -> charge.conviction().ifPresent(seen -> findings.put(ailment, seen)));
         return new Verdict(findings);
     }

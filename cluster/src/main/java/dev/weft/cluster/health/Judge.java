@@ -40,6 +40,7 @@ public final class Judge {
     private final Set<String> uncallable = new HashSet<>();
 
     private Set<String> away = Set.of();
+    private boolean led;
 
     /** A member came up or went down. */
     public record Turn(String node, boolean alive) {}
@@ -73,6 +74,11 @@ public final class Judge {
         away = ids;
     }
 
+    /** Sets whether this gateway knows a leader. */
+    public void noteLeader(boolean known) {
+        led = known;
+    }
+
     /** Takes a heartbeat. A member that has restarted unnoticed goes down, and comes up again. */
     public List<Turn> heard(String id, String bootId, Evidence evidence) {
         Dossier member = members.get(id);
@@ -94,6 +100,7 @@ public final class Judge {
         List<Turn> turns = new ArrayList<>();
         members.forEach((id, member) -> {
             member.pass(millis, overdueMillis);
+            member.passUnderLeader(millis, led);
             // A node that gets no share of a job can show nothing, so time alone clears it.
             member.charge(Ailment.FAILED_A_JOB).improve(millis);
             if (member.silentMillis() > SILENCE_MILLIS_MAX) {

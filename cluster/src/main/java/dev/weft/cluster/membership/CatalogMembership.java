@@ -203,6 +203,13 @@ public final class CatalogMembership implements Membership {
                 throw new ClusterException("Node " + id + " is a running gateway; stop it before removing it");
             }
             probeMajority(snapshot);
+            // Its machine may be switched off as soon as it has left.
+            Member.in(snapshot, id)
+                    .filter(_ -> isAlive(id))
+                    .flatMap(leaver -> catalogWaitsFor(leaver, this::isAlive))
+                    .ifPresent(awaited -> {
+                        throw new NoMajority("The catalog needs node %s, and waits for %s".formatted(id, awaited));
+                    });
             return MembershipRules.remove(snapshot, id);
         });
     }

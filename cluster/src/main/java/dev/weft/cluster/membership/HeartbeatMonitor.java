@@ -160,6 +160,7 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private synchronized void tick() {
         trackMembers();
         long now = clock.nanos();
+        judge.noteLeader(leader().isPresent());
         announce(judge.tick(Duration.ofNanos(now - lastTickNanos)));
         lastTickNanos = now;
         publishVerdicts();

@@ -7,4 +7,8 @@ public final class NoMajority extends ClusterException {
     public NoMajority(int answered, int members) {
         super("Only %d of the cluster's %d nodes answered, which is not a majority".formatted(answered, members));
     }
+
+    NoMajority(String message) {
+        super(message);
+    }
 }

@@ -49,6 +49,14 @@ final class Ballot {
         return term;
     }
 
+    /** The term with which to give this election up, if a witness has promised a later one. */
+    OptionalLong laterTerm() {
+        return heard.values().stream()
+                .mapToLong(witnessed -> witnessed.termAfter(term))
+                .filter(promised -> promised > term)
+                .max();
+    }
+
     Duration remaining() {
         return end.remaining();
     }
@@ -72,7 +80,7 @@ final class Ballot {
         try {
             if (!poll.await(Deadline.after(end.remainingUpTo(STUCK_AFTER)))) {
                 findOutWhy();
-                if (!poll.await(end)) {
+                if (laterTerm().isPresent() || !poll.await(end)) {
                     throw new IOException("The votes make no quorum");
                 }
             }
@@ -86,7 +94,7 @@ final class Ballot {
     }
 
     private boolean counts(EntryId voterLast) {
-        return quorum.counts(log, voterLast, Map.copyOf(heard));
+        return quorum.counts(log, log.lastKnownCommit(term), voterLast, Map.copyOf(heard));
     }
 
     /** The voter has answered, or never will. */

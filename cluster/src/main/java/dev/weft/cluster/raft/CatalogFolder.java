@@ -50,6 +50,7 @@ final class CatalogFolder {
     private final Path termFile;
     private final Path votersFile;
     private final Path markFile;
+    private final Path spareMarkFile;
     private final Path presumedMarkFile;
     private final Path doubtFile;
     private final Path beforeCatchUp;
@@ -64,6 +65,7 @@ final class CatalogFolder {
         this.termFile = logs.resolve("raft-meta");
         this.votersFile = logs.resolve("raft-meta.conf");
         this.markFile = root.resolve("confirmed");
+        this.spareMarkFile = root.resolve("confirmed-spare");
         this.presumedMarkFile = root.resolve("presumed");
         this.doubtFile = root.resolve("doubted");
         this.beforeCatchUp = root.resolve("before-catch-up");
@@ -81,7 +83,12 @@ final class CatalogFolder {
 
     /** Reads the whole folder, and changes nothing. */
     FolderSurvey survey() throws IOException {
-        return FolderSurvey.of(ImageFile.allIn(images), segments(), ConfirmedMark.read(markFile));
+        return FolderSurvey.of(ImageFile.allIn(images), segments(), mark());
+    }
+
+    private Optional<LogPosition> mark() throws IOException {
+        Optional<LogPosition> mark = ConfirmedMark.read(markFile);
+        return mark.isPresent() ? mark : ConfirmedMark.read(spareMarkFile);
     }
 
     List<LogSegmentFile> segments() throws IOException {
@@ -165,7 +172,10 @@ final class CatalogFolder {
 
     /** @param onlyCopy whether there is no other gateway */
     ConfirmedMark openMark(FolderSurvey survey, boolean onlyCopy) throws IOException {
-        return new ConfirmedMark(markFile, survey.confirmed().orElse(LogPosition.NONE), onlyCopy);
+        return new ConfirmedMark(
+                onlyCopy ? List.of(markFile, spareMarkFile) : List.of(markFile),
+                survey.confirmed().orElse(LogPosition.NONE),
+                onlyCopy);
     }
 
     /**

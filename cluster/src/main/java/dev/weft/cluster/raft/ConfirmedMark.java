@@ -1,15 +1,12 @@
 package dev.weft.cluster.raft;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.weft.cluster.base.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -22,16 +19,18 @@ final class ConfirmedMark {
     private static final byte FORMAT = 1;
     private static final int BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
 
-    private final Path file;
+    private final List<Path> copies;
     private final boolean synced;
     private volatile LogPosition position;
 
     /** @param synced whether each rise must outlast a loss of power, as it must where there is no other gateway */
-    ConfirmedMark(Path file, LogPosition position, boolean synced) throws IOException {
-        this.file = file;
+    ConfirmedMark(List<Path> copies, LogPosition position, boolean synced) throws IOException {
+        this.copies = copies;
         this.position = position;
         this.synced = synced;
-        write(file, position);
+        for (Path copy : copies) {
+            write(copy, position);
+        }
     }
 
     static void write(Path file, LogPosition position) throws IOException {
@@ -53,16 +52,9 @@ final class ConfirmedMark {
         return position;
     }
 
-    /** Overwrites the file in place. It lies within one sector, which a disk writes whole or not at all. */
     void raiseTo(LogPosition committed) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-            ByteBuffer bytes = ByteBuffer.wrap(encode(committed));
-            while (bytes.hasRemaining()) {
-                channel.write(bytes);
-            }
-            if (synced) {
-                channel.force(false);
-            }
+        for (Path copy : copies) {
+            DurableFiles.overwrite(copy, encode(committed), synced);
         }
         position = committed;
     }

@@ -76,6 +76,11 @@ record FolderSurvey(
                                 .anyMatch(damaged -> damaged.namedEnd().orElse(Long.MAX_VALUE) > last().index()));
     }
 
+    /** Whether the log has had a mark, and has none now. It may then have lost whole entries too, which leaves no trace. */
+    boolean hasLostItsMark() {
+        return confirmed.isEmpty() && segments.stream().anyMatch(LogSegmentFile::marked);
+    }
+
     /** A segment is finished only when there is an entry for the next, or by mending. */
     private boolean lacksOpenSegment() {
         return segments.isEmpty()

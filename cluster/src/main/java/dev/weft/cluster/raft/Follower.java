@@ -2,13 +2,10 @@ package dev.weft.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.RatisTransport.FromLeader;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +26,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class Follower {
     private static final Duration TURN_TIMEOUT = Duration.ofSeconds(3);
 
-    /** No machine is resumed from a snapshot this soon after its forgotten process last confirmed a change. */
-    private static final Duration RESUME_MIN = Duration.ofMillis(100);
-
-    private record RecentWrite(long flushedBefore, Deadline settles) {}
-
     private final Replica replica;
     private final ReplicaLog log;
     private final RaftServer server;
@@ -42,8 +34,6 @@ final class Follower {
 
     /** Held while a leader's entries or image are written, until they are on the disk. */
     private final Lock receiving = new ReentrantLock(true);
-
-    private final Deque<RecentWrite> recentWrites = new ArrayDeque<>();
 
     Follower(Replica replica, RaftServer server, RaftServer.Division division, CatchUp catchUp) {
         this.replica = replica;
@@ -139,7 +129,6 @@ final class Follower {
         if (!entries.isEmpty()) {
             LogPosition end = LogPosition.of(TermIndex.valueOf(entries.getLast()));
             catchUp.beforeWriting(log.last(), replica.machine().confirmed(), end, entries.size() > 1, abreast);
-            noteWrite();
         }
         AppendEntriesReplyProto reply = server.appendEntries(request);
         if (!entries.isEmpty()) {
@@ -147,23 +136,6 @@ final class Follower {
         }
         catchUp.heard(log.last(), abreast);
         return reply;
-    }
-
-    private synchronized void noteWrite() {
-        forgetSettledWrites();
-        recentWrites.add(new RecentWrite(log.flushIndex(), Deadline.after(RESUME_MIN)));
-    }
-
-    /** How far the log was on the disk so long ago that a leader may have been resumed since. See {@link Loyalty}. */
-    synchronized long settledIndex() {
-        forgetSettledWrites();
-        return recentWrites.isEmpty() ? log.flushIndex() : recentWrites.getFirst().flushedBefore;
-    }
-
-    private void forgetSettledWrites() {
-        while (!recentWrites.isEmpty() && recentWrites.getFirst().settles.passed()) {
-            recentWrites.removeFirst();
-        }
     }
 
     /**

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps empty gateways from founding a cluster where there is one already. Only its workers can tell them, so they listen
- * first. A {@link Witness} speaks only once it has belonged to a cluster.
+ * first. Only a {@link Witness} that has belonged to a cluster counts.
  */
 final class Founding {
     /** A worker may have just begun a call that will time out. */

@@ -6,6 +6,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.WaitLogger;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
@@ -24,7 +25,7 @@ final class HoldUp {
     private WaitLogger waitLogger = new WaitLogger();
     private Optional<String> reason = Optional.empty();
     private Deadline lapses = Deadline.after(Duration.ZERO);
-    private boolean awaitsJurors;
+    private boolean awaitsTestimony;
 
     void bySilenceOf(Collection<Seat> witnesses, Collection<Address> absent) {
         note("the gateway at %s is absent, and so are the workers at %s, which witness the commits meanwhile"
@@ -38,7 +39,13 @@ final class HoldUp {
                         .formatted(names(unable.stream().map(Jury.Juror::address)));
         note("the workers at %s are absent, which witness for the only gateway%s"
                 .formatted(names(jurors.stream().map(Jury.Juror::address)), others));
-        awaitsJurors = true;
+        awaitsTestimony = true;
+    }
+
+    synchronized void bySilenceAtStartOf(Collection<Member> workers) {
+        note("the workers at %s are absent, which alone can tell whether the gateways have started on old disks"
+                .formatted(names(workers.stream().map(Member::address))));
+        awaitsTestimony = true;
     }
 
     void byKnowledgeOf(Collection<Seat> witnesses, Collection<Address> absent) {
@@ -62,19 +69,18 @@ final class HoldUp {
             waitLogger = new WaitLogger();
         }
         reason = Optional.of(why);
-        awaitsJurors = false;
+        awaitsTestimony = false;
         lapses = Deadline.after(LASTS);
         waitLogger.waiting("The catalog waits, because " + why + ADVICE);
     }
 
-    /** A quorum was met after all. */
     synchronized void end() {
         reason = Optional.empty();
     }
 
-    /** The only gateway commits by itself, so its commit says nothing of the {@link Jury}. */
-    synchronized void committed() {
-        if (!awaitsJurors) {
+    /** A quorum says nothing of the {@link Jury} or of a {@link Hearing}. */
+    synchronized void quorumWasMet() {
+        if (!awaitsTestimony) {
             end();
         }
     }

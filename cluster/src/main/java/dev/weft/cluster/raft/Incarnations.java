@@ -19,11 +19,13 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The latest incarnation of the replica at each gateway's address, as far as this gateway has heard. Each start of a
+ * The latest incarnation of the replica at each gateway's address, as far as this node has heard. Each start of a
  * replica is a new incarnation. {@link RejoinRule} takes a gateway's earlier incarnations to be over, but after a
  * machine was cloned one may still run. {@link QuorumCaller} uses this record to ignore such a one.
  */
 final class Incarnations {
+    static final String FILE_NAME = "lives.json";
+
     private static final Logger log = Logger.get(Incarnations.class);
     private static final int FORMAT = 1;
     private static final Comparator<Incarnation> ORDER =

@@ -96,7 +96,7 @@ final class Leadership {
             if (!replica.equals(supervisor.replica()) || replica.term() != term) {
                 throw new ClusterException("This gateway does not lead");
             }
-            current = new Reign(replica, term, latest.get(), lead.unvouched(), dates);
+            current = new Reign(replica, term, latest.get(), lead.hearing(), dates);
             reign = current;
         }
         return current;
@@ -114,6 +114,10 @@ final class Leadership {
         requireLeader();
         Replica replica = supervisor.replica();
         Reign current = reign();
+        if (testimony.clusterId().isEmpty()) {
+            current.hearing().foundEmpty(testimony.address());
+            return Witness.Shown.NOTHING;
+        }
         Snapshot snapshot = latest.get();
         if (!snapshot.get(RaftCatalog.CLUSTER_KEY, String.class).equals(Optional.of(testimony.clusterId()))) {
             throw new ClusterException("That node is no witness for this cluster");
@@ -132,7 +136,7 @@ final class Leadership {
                 throw new GatewayNotAnswering(doubt.reason());
             }
         }
-        current.heard(testimony.node());
+        current.hearing().heard(testimony.node());
         return new Witness.Shown(
                 Timeline.Sighting.of(snapshot),
                 replica.log().entryAt(replica.applied().index()).orElse(EntryId.NONE));

@@ -31,6 +31,11 @@ final class LogEntries {
         return requestId.startsWith(PANEL_REQUEST) ? PANEL_CLIENT : OTHER_CLIENT;
     }
 
+    /** Every release that names its clients so also keeps a {@link ConfirmedMark}. */
+    static boolean wasWrittenUnderAMark(LogEntryProto entry) {
+        return entry.getStateMachineLogEntry().getClientId().equals(OTHER_CLIENT.toByteString());
+    }
+
     static EntryId idOf(LogEntryProto entry) {
         long nonce = entry.hasStateMachineLogEntry()
                 ? entry.getStateMachineLogEntry().getCallId()

@@ -31,6 +31,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
  * @param last the last of the entries that are sound and in order
  * @param soundBytes where that entry ends
  * @param garbled whether the file holds anything but the header, those entries and zeros
+ * @param marked whether any of those entries shows that the folder had a {@link ConfirmedMark}
  * @param configurations those of the entries that name the voters
  */
 record LogSegmentFile(
@@ -40,6 +41,7 @@ record LogSegmentFile(
         LogPosition last,
         int soundBytes,
         boolean garbled,
+        boolean marked,
         List<LogEntryProto> configurations) {
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
@@ -73,6 +75,7 @@ record LogSegmentFile(
         List<LogEntryProto> configurations = new ArrayList<>();
         LogPosition last = LogPosition.NONE;
         int offset = HEADER.length;
+        boolean marked = false;
         // What lies beyond the end in the name was cut off, and is back because Ratis did not sync that.
         for (long index = start; index <= namedEnd.orElse(Long.MAX_VALUE); index++) {
             Optional<Framed> framed = Framed.at(bytes, offset);
@@ -82,13 +85,14 @@ record LogSegmentFile(
             LogEntryProto entry = framed.get().entry;
             last = new LogPosition(entry.getTerm(), index);
             offset = framed.get().end;
+            marked |= LogEntries.wasWrittenUnderAMark(entry);
             if (entry.hasConfigurationEntry()) {
                 configurations.add(entry);
             }
         }
         boolean headed = Arrays.equals(HEADER, Arrays.copyOf(bytes, HEADER.length));
         boolean garbled = IntStream.range(headed ? offset : 0, bytes.length).anyMatch(at -> bytes[at] != 0);
-        return new LogSegmentFile(file, start, namedEnd, last, offset, garbled, configurations);
+        return new LogSegmentFile(file, start, namedEnd, last, offset, garbled, marked, configurations);
     }
 
     private record Framed(LogEntryProto entry, int end) {

@@ -6,11 +6,10 @@ import dev.weft.cluster.rpc.Endpoint;
 /**
  * What a follower tells a leader that is about to answer a read.
  *
- * @param settled how far its log was on its disk a moment ago, so that a read does not wait for every commit under way
+ * @param synced how far its log is on its disk
  * @param caughtUp see {@link ReplicaStatus}
- * @param unvouched see {@link VoterGate#isUnvouched}
  */
-record Loyalty(long term, EntryId last, long settled, boolean caughtUp, boolean unvouched) {
+record Loyalty(long term, EntryId last, long synced, boolean caughtUp, Hearing.Need hearing) {
     static final Endpoint<Stamp, Stamp> ASK = QuorumCaller.endpoint("raft.loyalty");
 
     /** Whether the follower knows of no later leader, and of no change that this one lacks. */
@@ -23,6 +22,6 @@ record Loyalty(long term, EntryId last, long settled, boolean caughtUp, boolean 
      * such an entry, and yet not know that it was committed.
      */
     long mayHaveConfirmed(long leaderTerm) {
-        return last.term() == leaderTerm ? Math.min(last.index(), settled) : -1;
+        return last.term() == leaderTerm ? Math.min(last.index(), synced) : -1;
     }
 }

@@ -14,7 +14,7 @@ import java.util.Set;
  * own logs, so they then set those aside, and are filled afresh.
  *
  * <p>Every new gateway must answer, and no other. None of them can take an entry meanwhile, so all agree on the newest log.
- * It has every commit, since a majority of the old disks took part in the choice.
+ * It has every commit if a majority of the old disks, all sound, took part in the choice. Otherwise the operator is asked.
  */
 final class MoveRule {
     private MoveRule() {}
@@ -22,19 +22,30 @@ final class MoveRule {
     /** @param all what this gateway and the others say, at the new addresses and at the old */
     static boolean namesNewVoters(Address self, Set<Address> gateways, List<ReplicaStatus> all) {
         ReplicaStatus newest = newest(all);
-        Set<Address> old = newest.voters();
-        int majority = old.size() / 2 + 1;
-        return areAllWaiting(gateways, all)
+        return haveMoved(gateways, all)
                 && newest.address().equals(self)
+                && !(newest.partWay() && ReplicaStatus.shouldGoBack(all));
+    }
+
+    /** Whether the gateways have moved, and the newest log that has come with them may lack a confirmed change. */
+    static boolean mayLoseCommits(Set<Address> gateways, List<ReplicaStatus> all) {
+        ReplicaStatus newest = newest(all);
+        long oldDisks = all.stream()
+                .filter(one -> !one.blank() && one.voters().equals(newest.voters()))
+                .map(ReplicaStatus::address)
+                .distinct()
+                .count();
+        return haveMoved(gateways, all)
+                && (oldDisks <= gateways.size() / 2
+                        || all.stream()
+                                .anyMatch(one -> one.partWay() || !newest.last().reaches(one.confirmed())));
+    }
+
+    private static boolean haveMoved(Set<Address> gateways, List<ReplicaStatus> all) {
+        Set<Address> old = newest(all).voters();
+        return areAllWaiting(gateways, all)
                 && old.size() == gateways.size()
-                && gateways.stream().filter(old::contains).count() < majority
-                && all.stream()
-                                .filter(one -> !one.blank() && one.voters().equals(old))
-                                .map(ReplicaStatus::address)
-                                .distinct()
-                                .count()
-                        >= majority
-                && all.stream().allMatch(one -> !one.partWay() && newest.last().reaches(one.confirmed()));
+                && gateways.stream().filter(old::contains).count() <= old.size() / 2;
     }
 
     static boolean setsLogAside(ReplicaStatus self, Set<Address> gateways, List<ReplicaStatus> all) {

@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.Incarnations.Incarnation;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.WitnessSeat.Answer;
 import dev.weft.cluster.raft.WitnessSeat.CatchingUp;
@@ -13,6 +14,7 @@ import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -32,10 +34,12 @@ final class PanelCaller {
 
     private final Rpc rpc;
     private final Whereabouts whereabouts;
+    private final Incarnations incarnations;
     private final Executor threads;
     private final CallLimit limit = new CallLimit();
 
-    PanelCaller(Rpc rpc, Whereabouts whereabouts, Executor threads) {
+    PanelCaller(Rpc rpc, Whereabouts whereabouts, Incarnations incarnations, Executor threads) {
+        this.incarnations = incarnations;
         this.whereabouts = whereabouts;
         this.rpc = rpc;
         this.threads = threads;
@@ -72,15 +76,24 @@ final class PanelCaller {
     }
 
     Answer promise(Seat seat, long term) {
-        Peer witness = whereabouts.locate(seat);
-        return limit.call(
-                witness.address(),
-                () -> rpc.call(witness, WitnessSeat.PROMISE, new Promise(seat.token(), term), TIMEOUT));
+        return promise(seat, new Promise(seat.token(), term, List.of()));
     }
 
-    /** Asks each for a promise, and returns the answers that came. */
+    /** Asks each for a promise to a gateway that rejoins, and returns the answers that came. */
     Map<Seat, Answer> promises(Collection<Seat> seats, long term) {
-        return FanOut.ask(seats, Function.identity(), seat -> promise(seat, term), threads);
+        List<Incarnation> known = term == 0 ? List.of() : incarnations.all();
+        return FanOut.ask(
+                seats, Function.identity(), seat -> promise(seat, new Promise(seat.token(), term, known)), threads);
+    }
+
+    private Answer promise(Seat seat, Promise promise) {
+        Peer witness = whereabouts.locate(seat);
+        WitnessSeat.Promised promised =
+                limit.call(witness.address(), () -> rpc.call(witness, WitnessSeat.PROMISE, promise, TIMEOUT));
+        if (!promised.known().isEmpty()) {
+            incarnations.hear(promised.known());
+        }
+        return promised.answer();
     }
 
     Witnessed record(Seat seat, EntryId replaced, EntryId entry) {

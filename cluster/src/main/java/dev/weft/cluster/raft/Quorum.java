@@ -49,14 +49,15 @@ record Quorum(Voters voters, List<Panel> panels) {
     }
 
     /**
-     * Whether a vote counts, given where the voter's log ends. A voter on another branch counts only if most witnesses have
-     * seen the candidate's branch go as far, since its own was then never confirmed.
+     * Whether a vote counts, given where the voter's log ends. A voter on another branch counts only if the candidate's is
+     * committed as far, or most witnesses have seen it go as far, since the voter's own was then never confirmed.
      */
-    boolean counts(History candidate, EntryId voterLast, Map<Seat, Witnessed> heard) {
+    boolean counts(History candidate, long committed, EntryId voterLast, Map<Seat, Witnessed> heard) {
         Set<Seat> overruling = Maps.filterValues(
                         heard, one -> one.vouchesUpTo(voterLast.term(), candidate) >= voterLast.index())
                 .keySet();
         return candidate.covers(voterLast)
+                || voterLast.index() <= committed
                 || panels.stream().allMatch(panel -> panel.hasMajority(overruling::contains));
     }
 

@@ -21,8 +21,8 @@ import java.util.function.Supplier;
  * <p>A new incarnation takes no part until a majority of the voters, not counting itself, have heard of it and told it
  * what they have promised. Any majority that an earlier incarnation belongs to includes one of those voters. If that
  * voter helped the earlier one before it heard, the new one was told. If it helped afterwards, its answer shows that
- * the earlier one is superseded. One that rejoins by witnesses has told fewer, and only a {@link Panel} that binds then
- * keeps it and a clone from both making a quorum.
+ * the earlier one is superseded. One that rejoins by witnesses has told fewer, but it has also told those witnesses,
+ * who pass that on to every later candidate.
  */
 final class QuorumCaller {
     /** @param clusterId empty until the sender's disk has belonged to a cluster */

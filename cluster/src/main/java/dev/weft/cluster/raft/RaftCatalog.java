@@ -65,9 +65,6 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** How long the leader waits for its disks before it says that they are slow, which is within {@link Leadership#TIMEOUT}. */
     private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
 
-    /** How long a commit waits for a leader whose disks are slow. A disk that takes longer counts as failed. */
-    private static final Duration SLOW_DISK_PATIENCE = Duration.ofSeconds(30);
-
     private record Leaving(Address leaver, Set<Address> staying) {}
 
     private final Address self;
@@ -102,6 +99,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
         this.founding = new Founding(() -> !clusterId.get().isEmpty()
                 || publisher.latest().get(CLUSTER_KEY).isPresent());
+        var incarnations = new Incarnations(directory.resolveSibling(Incarnations.FILE_NAME));
         this.supervisor = new ReplicaSupervisor(
                 directory,
                 self,
@@ -109,7 +107,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 clusterId,
                 founding,
                 rpc,
-                new PanelCaller(workers, whereabouts, threads),
+                incarnations,
+                new PanelCaller(workers, whereabouts, incarnations, threads),
                 publisher::offer);
         this.clocks = new GatewayClocks(self, InstantSource.system(), Clock.SYSTEM);
         this.leadership = new Leadership(supervisor, publisher::latest, clocks);
@@ -158,6 +157,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 : rpc.call(Peer.at(leader), LAST_COMMIT, null, deadline.remainingUpTo(Leadership.TIMEOUT));
         replica.awaitApplied(lastCommit, deadline);
         replica.gate().vouchedFor();
+        replica.coldStart().end();
         return null;
     }
 
@@ -165,7 +165,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     @Override
     public TransactionOutcome commit(Transaction transaction) {
         byte[] encoded = transaction.encode();
-        Deadline patience = Deadline.after(SLOW_DISK_PATIENCE);
+        Deadline patience = Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE);
         AtomicReference<Deadline> underWayUntil = new AtomicReference<>(Deadline.after(Duration.ZERO));
         Runnable underWay = () -> underWayUntil.set(Deadline.after(Leadership.TIMEOUT));
         while (true) {
@@ -277,7 +277,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach. */
     public void hearWitnesses(Rpc workers) {
         workers.handle(Witness.TESTIFY, testimony -> {
-            founding.heard(testimony.address());
+            if (!testimony.clusterId().isEmpty()) {
+                founding.heard(testimony.address());
+            }
             whereabouts.note(testimony.node(), testimony.address());
             Address leader = leadership.requireLeader();
             return leader.equals(self)
@@ -333,8 +335,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
+    public Duration timeWithoutLeader() {
+        return supervisor.timeWithoutLeader();
+    }
+
+    @Override
     public int voterCount() {
         return supervisor.voterCount();
+    }
+
+    @Override
+    public boolean awaitsSlowWitnesses() {
+        return summons.awaitsSlowDisks();
     }
 
     @Override

@@ -183,6 +183,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
                 held.count(voter, last);
             }
             return reply;
+        } catch (IOException e) {
+            return refusal(request, held.laterTerm().orElseThrow(() -> e));
         } finally {
             held.endedWith(voter);
         }
@@ -352,6 +354,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         link.commits.forget(link.follower);
         links.put(follower.getId(), link);
         return appender;
+    }
+
+    /** The last term in which this replica has led other gateways, or 0. */
+    synchronized long ledTerm() {
+        return commits == null ? 0 : commits.term();
     }
 
     private synchronized CommitGate commitsOf(long term) {

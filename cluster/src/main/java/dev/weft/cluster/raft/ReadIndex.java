@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import com.google.common.collect.Comparators;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
@@ -8,6 +9,7 @@ import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -17,8 +19,8 @@ import java.util.function.BooleanSupplier;
 final class ReadIndex {
     private final CallLimit limit = new CallLimit();
 
-    /** @param unvouched whether a gateway of the confirming majority may be on an old disk that nobody has noticed */
-    record Lead(LogPosition readIndex, boolean unvouched) {}
+    /** @param hearing the most that any gateway of the confirming majority needs */
+    record Lead(LogPosition readIndex, Hearing.Need hearing) {}
 
     /** @throws ClusterException if the replica does not lead, or no quorum confirms that */
     Lead confirm(Replica replica) throws InterruptedException {
@@ -32,11 +34,12 @@ final class ReadIndex {
         private final Replica replica;
         private final long term;
         private final AtomicLong index;
-        private volatile boolean unvouched;
+        private final AtomicReference<Hearing.Need> hearing;
 
         Round(Replica replica, LogPosition lastCommit) {
             this.replica = replica;
             this.term = lastCommit.term();
+            this.hearing = new AtomicReference<>(replica.neededHearing());
             this.index = new AtomicLong(lastCommit.index());
         }
 
@@ -58,12 +61,10 @@ final class ReadIndex {
             if (!answersCount.getAsBoolean() || !replica.leadsIn(term)) {
                 throw new ClusterException("No majority confirms that this gateway leads");
             }
-            if (index.get() <= replica.log().commitIndex() && !replica.isOnlyVoter()) {
-                replica.holdUp().end();
+            if (index.get() <= replica.log().commitIndex()) {
+                replica.holdUp().quorumWasMet();
             }
-            return new Lead(
-                    new LogPosition(term, index.get()),
-                    unvouched || replica.gate().isUnvouched());
+            return new Lead(new LogPosition(term, index.get()), hearing.get());
         }
 
         private void ask(Address other, Poll poll) {
@@ -76,9 +77,7 @@ final class ReadIndex {
                                         .array(),
                                 Loyalty.class));
                 replica.heardAsLeader(term, loyalty.last());
-                if (loyalty.unvouched()) {
-                    unvouched = true;
-                }
+                hearing.accumulateAndGet(loyalty.hearing(), Comparators::max);
                 if (loyalty.upholds(term, replica.log())) {
                     index.accumulateAndGet(loyalty.mayHaveConfirmed(term), Math::max);
                     poll.supportedBy(other, true);

@@ -8,10 +8,8 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Timeline.Doubt;
-import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One leader's term, and what the leader owes to the {@link Timeline} in it. If the gateways have started with nobody to
@@ -19,16 +17,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * forgets old marks only once it has heard every worker.
  */
 final class Reign {
-    /** How long to wait for workers that do not speak. One that speaks later is still believed. */
-    private static final Duration HEARING = Duration.ofSeconds(5);
-
     private final Replica replica;
     private final long term;
     private final DatedChanges dates;
     private final Transaction mark;
     private final Transaction forgetting;
-    private final Set<String> unheard = ConcurrentHashMap.newKeySet();
-    private final Deadline hearingEnds;
+    private final Hearing hearing;
+    private volatile boolean heldUp;
     private volatile boolean marked;
     private volatile boolean tidied;
     private volatile Objection objection;
@@ -36,25 +31,22 @@ final class Reign {
     private record Objection(Doubt doubt, Transaction transaction) {}
 
     /** @param inherited all that earlier leaders have committed */
-    Reign(Replica replica, long term, Snapshot inherited, boolean needsHearing, DatedChanges dates) {
+    Reign(Replica replica, long term, Snapshot inherited, Hearing.Need need, DatedChanges dates) {
         this.dates = dates;
         this.replica = replica;
         this.term = term;
         this.mark = Timeline.beginReign(inherited);
         this.forgetting = Timeline.forgetOldMarks(inherited);
         this.tidied = forgetting.writesNothing();
-        this.hearingEnds = Deadline.after(needsHearing ? HEARING : Duration.ZERO);
-        Member.allIn(inherited).stream()
-                .filter(member -> !member.gateway())
-                .forEach(worker -> unheard.add(worker.id()));
+        this.hearing = new Hearing(inherited, need);
     }
 
     boolean isOf(Replica leader, long leaderTerm) {
         return replica == leader && term == leaderTerm;
     }
 
-    void heard(String worker) {
-        unheard.remove(worker);
+    Hearing hearing() {
+        return hearing;
     }
 
     /** Stops answering at once, and commits the doubt, so that it binds every later leader too. */
@@ -72,8 +64,18 @@ final class Reign {
         if (objection != null) {
             throw new GatewayNotAnswering(objection.doubt.reason());
         }
-        if (!unheard.isEmpty() && !hearingEnds.passed()) {
+        if (hearing.waitsForAll()) {
             throw new GatewayNotAnswering("it has not yet heard from its workers");
+        }
+        List<Member> awaited = hearing.awaited();
+        if (!awaited.isEmpty()) {
+            heldUp = true;
+            replica.holdUp().bySilenceAtStartOf(awaited);
+            throw replica.failure("The workers have not answered");
+        }
+        if (heldUp) {
+            heldUp = false;
+            replica.holdUp().end();
         }
     }
 
@@ -84,7 +86,7 @@ final class Reign {
             commit(mark, deadline);
             marked = true;
         }
-        if (!tidied && unheard.isEmpty()) {
+        if (!tidied && hearing.hasHeardAll()) {
             // If this fails, or has grown too old to judge, a later leader does it.
             tidied = true;
             replica.proposer().submit(forgetting.requestId(), forgetting.encode(), dates, deadline);

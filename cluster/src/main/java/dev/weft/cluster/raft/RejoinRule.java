@@ -123,11 +123,25 @@ final class RejoinRule {
         return new Bound(term, newest.last(), true);
     }
 
+    /**
+     * The panels of which a gateway tells one that rejoins. It leaves out an empty one that it has named itself and has not
+     * committed. No other leader can have done so, without sending an entry to this gateway or showing one to the witnesses.
+     */
+    static List<Panel> panelsToShow(List<Panel> panels, long ledTerm, LogPosition last) {
+        Panel newest = panels.getLast();
+        return panels.size() == 2 && newest.seats().isEmpty() && newest.term() == ledTerm && last.term() == ledTerm
+                ? List.of(panels.getFirst())
+                : panels;
+    }
+
     /** The panels that can stand in for the absent gateways. The result is empty if witnesses cannot help. */
     static List<Panel> panelsToHear(ReplicaStatus self, List<ReplicaStatus> answers) {
         List<ReplicaStatus> all =
                 Stream.concat(Stream.of(self), answers.stream()).toList();
-        ReplicaStatus newest = all.stream().max(comparing(ReplicaStatus::last)).orElseThrow();
+        ReplicaStatus newest = all.stream()
+                .max(comparing(ReplicaStatus::last)
+                        .thenComparing(one -> !one.panels().getLast().seats().isEmpty()))
+                .orElseThrow();
         List<ReplicaStatus> sound = all.stream()
                 .filter(one -> newest.voters().contains(one.address()) && !one.blank())
                 .toList();

@@ -23,6 +23,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Questions the other gateways on behalf of a replica that has just started, until {@link RejoinRule} is satisfied. */
 final class Rejoiner {
@@ -170,6 +171,8 @@ final class Rejoiner {
             replica.gate().learnByForce((Bound) verdict, Instant.now());
             return Optional.of(RecoveryAnswer.goesOn(obstacle));
         }
+        replica.coldStart()
+                .rejoinedAmong(Stream.concat(Stream.of(self), answers.stream()).toList());
         replica.gate().learn((Bound) verdict);
         return Optional.of(RecoveryAnswer.NOT_WAITING);
     }

@@ -3,7 +3,6 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
 import java.io.IOException;
@@ -40,6 +39,7 @@ final class Replica implements AutoCloseable {
     private final Address self;
     private final QuorumCaller quorumCaller;
     private final PanelCaller witnesses;
+    private final ColdStart coldStart;
     private final VoterGate gate = new VoterGate();
     private final HoldUp holdUp = new HoldUp();
     private final StallDetector stalls = new StallDetector(Clock.SYSTEM);
@@ -71,18 +71,20 @@ final class Replica implements AutoCloseable {
             Collection<Address> founders,
             QuorumCaller quorumCaller,
             PanelCaller witnesses,
+            ColdStart coldStart,
             Consumer<Snapshot> onSnapshot)
             throws IOException {
         this.folder = folder;
         this.self = self;
         this.quorumCaller = quorumCaller;
         this.witnesses = witnesses;
+        this.coldStart = coldStart;
         this.doubt = folder.doubt();
         this.catchUp = new CatchUp(folder);
         transport = new RatisTransport(this);
         machine = new CatalogMachine(folder, mark, this::commitIndex, onSnapshot, index -> {
             stalls.progressed();
-            holdUp.committed();
+            holdUp.quorumWasMet();
             transport.announceCommit(index);
         });
         log = new ReplicaLog(this::raftLog, machine);
@@ -135,6 +137,10 @@ final class Replica implements AutoCloseable {
 
     PanelCaller witnesses() {
         return witnesses;
+    }
+
+    ColdStart coldStart() {
+        return coldStart;
     }
 
     HoldUp holdUp() {
@@ -209,10 +215,9 @@ final class Replica implements AutoCloseable {
         }
     }
 
-    /** A term of a later lineage is not taken up, since that would dismiss the witnesses without an operator. */
     void heardAsLeader(long term, Witnessed witnessed) {
         heardAsLeader(term, witnessed.last());
-        if (witnessed.term() > term && Lineage.startOf(witnessed.term()) <= term) {
+        if (witnessed.termAfter(term) > term) {
             transport.stepDown(term, witnessed.term());
         }
     }
@@ -333,11 +338,18 @@ final class Replica implements AutoCloseable {
                 gate.caughtUp(last),
                 gate.isUnvouched(),
                 leads && term == termAfter,
-                log.panels(termAfter));
+                RejoinRule.panelsToShow(log.panels(termAfter), transport.ledTerm(), log.last()));
     }
 
     Loyalty loyalty() {
-        return new Loyalty(term(), log.lastEntry(), follower.settledIndex(), isCaughtUp(), gate.isUnvouched());
+        return new Loyalty(term(), log.lastEntry(), log.flushIndex(), isCaughtUp(), neededHearing());
+    }
+
+    Hearing.Need neededHearing() {
+        if (coldStart.isUnderWay()) {
+            return Hearing.Need.FULL;
+        }
+        return gate.isUnvouched() ? Hearing.Need.BRIEF : Hearing.Need.NONE;
     }
 
     boolean isPartWayThroughCatchUp() {

@@ -66,6 +66,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final PanelCaller witnesses;
     private final Consumer<Snapshot> onSnapshot;
     private final Incarnations incarnations;
+    private final ColdStart coldStart = new ColdStart();
     private final BackgroundLoop loop;
     private final FolderScrubber scrubber;
 
@@ -76,6 +77,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private volatile FolderChange changeDue = FolderChange.NONE;
     private volatile long termDue;
     private volatile boolean leads;
+    private volatile long leaderKnownNanos = System.nanoTime();
     private Deadline nextReopen = Deadline.after(Duration.ZERO);
     private long ledTerm;
     private boolean closed;
@@ -88,6 +90,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             Supplier<String> clusterId,
             Founding founding,
             Rpc rpc,
+            Incarnations incarnations,
             PanelCaller witnesses,
             Consumer<Snapshot> onSnapshot) {
         this.folder = new CatalogFolder(directory);
@@ -98,7 +101,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.rpc = rpc;
         this.witnesses = witnesses;
         this.onSnapshot = onSnapshot;
-        this.incarnations = new Incarnations(directory.resolveSibling("lives.json"));
+        this.incarnations = incarnations;
         try {
             open();
         } catch (UnknownFormat | OnlyCopyDamaged e) {
@@ -117,6 +120,10 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     Optional<Address> leader() {
         return running().flatMap(now -> now.replica.leader());
+    }
+
+    Duration timeWithoutLeader() {
+        return leader().isPresent() ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - leaderKnownNanos);
     }
 
     int voterCount() {
@@ -169,7 +176,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                         .entryAt(confirmed.index())
                         .filter(entry -> entry.position().equals(confirmed))
                         .orElse(EntryId.NONE),
-                whyHeldUp().isPresent());
+                LogTail.of(now.replica.log(), confirmed.index()),
+                whyHeldUp().isPresent(),
+                MoveRule.mayLoseCommits(Set.copyOf(gateways), roll.answers()));
     }
 
     /** Does what {@link Survivors#rejoinsWith} says, before any gateway is let past the witnesses. */
@@ -203,7 +212,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (obstacle.isPresent() && agreed) {
             nameNewVotersIfDue();
         }
-        return obstacle;
+        return obstacle.or(this::whyHeldUp);
     }
 
     private void goBack(Replica replica) throws InterruptedException {
@@ -318,6 +327,9 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private void tick() {
+        if (leader().isPresent()) {
+            leaderKnownNanos = System.nanoTime();
+        }
         Opened now = opened;
         if (now == null || !now.replica.isWorking()) {
             leads = false;
@@ -402,6 +414,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 kept.map(Replica.Promises::quorumCaller)
                         .orElseGet(() -> new QuorumCaller(self, clusterId, rpc, incarnations)),
                 witnesses,
+                coldStart,
                 onSnapshot);
         kept.ifPresent(promises -> replica.gate().resume(promises.term(), last));
         changeDue = FolderChange.NONE;
@@ -419,12 +432,13 @@ final class ReplicaSupervisor implements AutoCloseable {
             throw new OnlyCopyDamaged(
                     "Nothing of it can be read, and there is no other gateway. Put back a copy of the folder, or restore a backup into a new cluster");
         }
-        if (survey.lacksConfirmed() && !Boolean.getBoolean(ACCEPT_DAMAGE)) {
+        boolean damaged = survey.lacksConfirmed() || survey.hasLostItsMark();
+        if (damaged && !Boolean.getBoolean(ACCEPT_DAMAGE)) {
             throw new OnlyCopyDamaged(
                     "It is damaged after entry %d, and there is no other gateway. To go on without the later changes, copy the nodes' folders, and start once with WEFT_JAVA_OPTS=-D%s=true"
                             .formatted(survey.last().index(), ACCEPT_DAMAGE));
         }
-        return survey.lacksConfirmed();
+        return damaged;
     }
 
     @Override

@@ -6,11 +6,15 @@ import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.catalog.CatalogRetries;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.raft.Jury.Juror;
+import dev.weft.cluster.raft.Witness.Oath;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -24,6 +28,8 @@ final class Summons {
     private final SharedBarrier barrier = new SharedBarrier();
     private final CallLimit limit = new CallLimit();
     private final Whereabouts whereabouts;
+    private volatile JuryRound lastRound = new JuryRound(Jury.NONE, Map.of());
+    private volatile Deadline slowUntil = Deadline.after(Duration.ZERO);
 
     Summons(
             ReplicaSupervisor supervisor,
@@ -48,6 +54,7 @@ final class Summons {
         if (!Jury.in(snapshot).equals(Jury.NONE) && supervisor.replica().isOnlyVoter()) {
             try {
                 barrier.pass(_ -> hear(), deadline);
+                awaitSaved(snapshot.revision());
             } catch (ClusterException e) {
                 throw supervisor.replica().holdUp().failure().orElse(e);
             }
@@ -55,42 +62,61 @@ final class Summons {
         return snapshot;
     }
 
+    private void awaitSaved(long revision) throws InterruptedException {
+        Deadline patience = Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE);
+        while (!lastRound.covers(revision)) {
+            if (patience.passed()) {
+                throw new GatewayNotAnswering("the disks of the workers that witness for it are slow");
+            }
+            slowUntil = Deadline.after(CatalogRetries.PATIENCE);
+            barrier.pass(_ -> hear(), patience);
+        }
+    }
+
+    boolean awaitsSlowDisks() {
+        return !slowUntil.passed();
+    }
+
     /** Whether the catalog could go on now, if that were its jury. */
     boolean isAnsweredBy(Jury jury) {
-        return jury.isSatisfiedBy(answersOf(jury));
+        return ask(jury, 0).isAnswered();
     }
 
     /** A round takes its full time, since one that a caller's deadline cut short would blame jurors who are well. */
-    private Map<Juror, Boolean> hear() {
+    private JuryRound hear() {
         Replica replica = supervisor.replica();
-        Jury jury = Jury.in(latest.get());
-        Map<Juror, Boolean> answers = answersOf(jury);
-        if (!jury.isSatisfiedBy(answers)) {
+        Snapshot snapshot = latest.get();
+        JuryRound round = ask(Jury.in(snapshot), snapshot.revision());
+        if (!round.isAnswered()) {
             if (!Thread.currentThread().isInterrupted()) {
+                Map<Juror, Boolean> answers = round.answersFor(0);
                 replica.holdUp()
                         .bySilenceOfJurors(
-                                Sets.difference(jury.all(), answers.keySet()),
+                                Sets.difference(round.jury().all(), answers.keySet()),
                                 Maps.filterValues(answers, vouches -> !vouches).keySet());
             }
             throw new ClusterException("The witnesses have not answered");
         }
         replica.holdUp().end();
-        return answers;
+        lastRound = round;
+        return round;
     }
 
-    private Map<Juror, Boolean> answersOf(Jury jury) {
-        return ImmutableMap.copyOf(FanOut.gather(
-                jury.all(),
-                this::summon,
-                some -> jury.isSatisfiedBy(ImmutableMap.copyOf(some)),
-                Leadership.TIMEOUT,
-                threads));
+    private JuryRound ask(Jury jury, long revision) {
+        return new JuryRound(
+                jury,
+                ImmutableMap.copyOf(FanOut.gather(
+                        jury.all(),
+                        this::summon,
+                        some -> new JuryRound(jury, ImmutableMap.copyOf(some)).covers(revision),
+                        Leadership.TIMEOUT,
+                        threads)));
     }
 
-    private Map.Entry<Juror, Boolean> summon(Juror juror) {
+    private Map.Entry<Juror, Oath> summon(Juror juror) {
         Address address = whereabouts.locate(juror).address();
-        String voucher =
-                limit.call(address, () -> workers.call(Peer.at(address), Witness.SUMMON, null, Leadership.TIMEOUT));
-        return Map.entry(juror, voucher.equals(juror.id()));
+        return Map.entry(
+                juror,
+                limit.call(address, () -> workers.call(Peer.at(address), Witness.SUMMON, null, Leadership.TIMEOUT)));
     }
 }

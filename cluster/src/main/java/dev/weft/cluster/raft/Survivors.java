@@ -22,17 +22,27 @@ import java.util.stream.Stream;
  * The gateways that run when a recovery begins. It may give up nothing that they have, so each must show its log to all.
  *
  * @param confirmed the last entry that each knows to be confirmed
+ * @param ends the last entries of the logs that have all of those. Any of them may be confirmed too
  * @param heldUp whether any of them has a {@link HoldUp}
+ * @param moveMayLose see {@link MoveRule#mayLoseCommits}
  */
-public record Survivors(Set<Address> gateways, List<EntryId> confirmed, boolean heldUp) {
+public record Survivors(
+        Set<Address> gateways, List<EntryId> confirmed, List<EntryId> ends, boolean heldUp, boolean moveMayLose) {
     static final Endpoint<Void, Account> ACCOUNT = new Endpoint<>("raft.account", Void.class, Account.class);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
     /** One gateway's view. It has been shown the logs of {@code heard}, among which it is itself. */
-    record Account(Address gateway, List<Address> heard, List<Silence> silences, EntryId confirmed, boolean heldUp) {}
+    record Account(
+            Address gateway,
+            List<Address> heard,
+            List<Silence> silences,
+            EntryId confirmed,
+            LogTail tail,
+            boolean heldUp,
+            boolean moveMayLose) {}
 
-    /** @throws ClusterException if none answers, or one runs whose log some other cannot see */
+    /** @throws ClusterException if none answers, one runs whose log some other cannot see, or two logs have parted */
     public static Survivors among(List<Address> gateways, Rpc rpc) {
         RollCall<Account> roll = RollCall.take(
                 gateways, gateway -> rpc.call(Peer.at(gateway), ACCOUNT, null, TIMEOUT), Thread::startVirtualThread);
@@ -41,10 +51,7 @@ public record Survivors(Set<Address> gateways, List<EntryId> confirmed, boolean 
             throw new ClusterException("No gateway was told. "
                     + roll.silences().stream().map(Silence::why).sorted().collect(joining(". ")));
         }
-        Survivors survivors = new Survivors(
-                accounts.stream().flatMap(one -> one.heard.stream()).collect(toUnmodifiableSet()),
-                accounts.stream().map(Account::confirmed).toList(),
-                accounts.stream().anyMatch(Account::heldUp));
+        Survivors survivors = of(accounts);
         Optional<String> obstacle = Stream.concat(
                         roll.silences().stream(), accounts.stream().flatMap(one -> one.silences.stream()))
                 .filter(Silence::running)
@@ -63,6 +70,30 @@ public record Survivors(Set<Address> gateways, List<EntryId> confirmed, boolean 
         return survivors;
     }
 
+    /** @throws ClusterException if there are two branches, of which either may be the confirmed one */
+    static Survivors of(List<Account> accounts) {
+        List<EntryId> confirmed = accounts.stream().map(Account::confirmed).toList();
+        List<Account> contenders = accounts.stream()
+                .filter(one -> confirmed.stream().allMatch(one.tail::covers))
+                .toList();
+        for (Account one : contenders) {
+            String parted = HoldUp.names(contenders.stream()
+                    .filter(other -> other.tail.forksFrom(one.tail.lastEntry()))
+                    .map(Account::gateway));
+            if (!parted.isEmpty()) {
+                throw new ClusterException(
+                        "Nothing was recovered, because the log at %s has parted from that at %s, and either may have confirmed changes. Start all workers, which may know. To give one up, restart its gateways with their cluster/raft moved away, and try again"
+                                .formatted(one.gateway, parted));
+            }
+        }
+        return new Survivors(
+                accounts.stream().flatMap(one -> one.heard.stream()).collect(toUnmodifiableSet()),
+                confirmed,
+                contenders.stream().map(one -> one.tail.lastEntry()).toList(),
+                accounts.stream().anyMatch(Account::heldUp),
+                accounts.stream().anyMatch(Account::moveMayLose));
+    }
+
     /** Why a gateway that has seen only these logs may not go on. It continues a sentence after "because". */
     Optional<String> unheardBy(Address listener, Collection<Address> heard) {
         return gateways.stream()
@@ -73,14 +104,16 @@ public record Survivors(Set<Address> gateways, List<EntryId> confirmed, boolean 
     }
 
     /**
-     * The index up to which a gateway keeps its log, if it must rejoin because it could otherwise win an election without a
-     * confirmed entry. That takes a gateway that was resumed from a snapshot.
+     * The index up to which a gateway keeps its log, if it must rejoin because it could otherwise win an election without an
+     * entry that may be confirmed. That takes a gateway that was resumed from a snapshot.
      */
     OptionalLong rejoinsWith(History log, long committed, boolean votes) {
         if (confirmed.stream().anyMatch(entry -> entry.index() > committed && log.forksFrom(entry))) {
             return OptionalLong.of(committed);
         }
-        return heldUp && votes && !confirmed.stream().allMatch(log::covers)
+        return heldUp
+                        && votes
+                        && !Stream.concat(confirmed.stream(), ends.stream()).allMatch(log::covers)
                 ? OptionalLong.of(log.lastEntry().index())
                 : OptionalLong.empty();
     }

@@ -72,6 +72,11 @@ final class Timeline {
                                 .isPresent());
     }
 
+    static boolean hasMarkInLineage(Snapshot snapshot) {
+        return snapshot.scan(MARK_PREFIX).stream()
+                .anyMatch(mark -> mark.revision() >= Lineage.startOf(snapshot.revision()));
+    }
+
     static Transaction raise(Snapshot snapshot, Doubt doubt) {
         return Transaction.on(snapshot).put(DOUBT_KEY, doubt).build();
     }

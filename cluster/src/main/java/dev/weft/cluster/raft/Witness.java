@@ -1,8 +1,6 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.BackgroundLoop;
-import dev.weft.cluster.base.DurableFiles;
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.raft.Timeline.Sighting;
@@ -12,13 +10,9 @@ import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcException;
 import io.airlift.log.Logger;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -26,18 +20,17 @@ import java.util.function.Supplier;
 
 /**
  * A worker's memory of how far the catalog has come. The worker keeps telling the leading gateway, which judges it by the
- * {@link Timeline}. The memory is also kept in a file, for when the whole cluster is restarted.
+ * {@link Timeline}.
  */
 public final class Witness implements AutoCloseable {
     static final Endpoint<Testimony, Shown> TESTIFY = new Endpoint<>("catalog.testify", Testimony.class, Shown.class);
 
-    /** Has the worker testify now. It answers with its id if it has saved what it was shown, and otherwise with an empty text. */
-    static final Endpoint<Void, String> SUMMON = new Endpoint<>("catalog.summon", Void.class, String.class);
+    /** Has the worker testify now, and save what it is shown. */
+    static final Endpoint<Void, Oath> SUMMON = new Endpoint<>("catalog.summon", Void.class, Oath.class);
 
     private static final Logger log = Logger.get(Witness.class);
     static final Duration PERIOD = Duration.ofMillis(500);
     static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final int FORMAT = 1;
 
     /** @param entry the last that the leader had applied, which shows up one that is resumed and goes on under the same mark */
     record Shown(Sighting sighting, EntryId entry) {
@@ -57,15 +50,13 @@ public final class Witness implements AutoCloseable {
         }
     }
 
-    /** The checksum keeps a flipped bit, or a file from the node's time in another cluster, from stopping this one. */
-    private record Stored(int format, String mark, long revision, Optional<EntryId> entry, int checksum) {
-        static Stored of(String clusterId, String mark, long revision, Optional<EntryId> entry) {
-            int ofEntry = entry.map(id -> Json.write(id).hashCode()).orElse(0);
-            return new Stored(FORMAT, mark, revision, entry, Objects.hash(clusterId, mark, revision) + ofEntry);
-        }
-    }
+    /**
+     * @param voucher the worker's id, or an empty text if its disk is empty or fails
+     * @param savedRevision is behind what the worker has just been shown, while that is still being written
+     */
+    record Oath(String voucher, long savedRevision) {}
 
-    private final Path file;
+    private final WitnessFile memory;
     private final Supplier<List<Address>> gateways;
     private final Rpc rpc;
     private final Supplier<String> clusterId;
@@ -73,10 +64,7 @@ public final class Witness implements AutoCloseable {
     private final Lock speaking = new ReentrantLock(true);
     private final BackgroundLoop speaker;
     private final BackgroundLoop saver;
-    private volatile Shown seen;
     private int gatewayIndex;
-    private Shown saved;
-    private boolean closed;
 
     public Witness(
             Path file,
@@ -85,15 +73,13 @@ public final class Witness implements AutoCloseable {
             Supplier<String> clusterId,
             Peer node,
             LongSupplier followedRevision) {
-        this.file = file;
+        this.memory = new WitnessFile(file, clusterId);
         this.gateways = gateways;
         this.rpc = rpc;
         this.clusterId = clusterId;
         this.gatewayIndex = node.id().hashCode();
-        this.saved = load();
-        this.seen = saved;
-        this.testimony =
-                () -> new Testimony(clusterId.get(), node.id(), node.address(), seen, followedRevision.getAsLong());
+        this.testimony = () ->
+                new Testimony(clusterId.get(), node.id(), node.address(), memory.seen(), followedRevision.getAsLong());
         this.speaker = BackgroundLoop.start("catalog-witness", () -> PERIOD, () -> {
             try {
                 testify();
@@ -102,25 +88,22 @@ public final class Witness implements AutoCloseable {
             }
         });
         // A slow disk must not keep the worker from speaking.
-        this.saver = BackgroundLoop.start("catalog-witness-file", () -> PERIOD.multipliedBy(4), this::save);
+        this.saver = BackgroundLoop.start("catalog-witness-file", () -> PERIOD.multipliedBy(4), memory::save);
     }
 
     /**
-     * Tells the leader now, through any gateway, as a worker does before it joins. A node that has never joined has nothing to tell.
+     * Tells the leader now, through any gateway, as a worker does before it joins. A node that has never joined tells only that it is empty.
      *
      * @throws RpcException if no gateway takes its word
      */
     public void testify() {
-        if (clusterId.get().isEmpty()) {
-            return;
-        }
         speaking.lock();
         try {
             List<Address> candidates = gateways.get();
             for (int left = candidates.size(); left > 0; left--) {
                 Address gateway = candidates.get(Math.floorMod(gatewayIndex, candidates.size()));
                 try {
-                    seen = rpc.call(Peer.at(gateway), TESTIFY, testimony.get(), TIMEOUT);
+                    memory.see(rpc.call(Peer.at(gateway), TESTIFY, testimony.get(), TIMEOUT));
                     return;
                 } catch (RpcException e) {
                     gatewayIndex++;
@@ -138,43 +121,15 @@ public final class Witness implements AutoCloseable {
     public void answerSummonses() {
         rpc.handle(SUMMON, _ -> {
             testify();
-            return !clusterId.get().isEmpty() && save() ? testimony.get().node() : "";
+            boolean vouches = !clusterId.get().isEmpty() && memory.tryToSaveWithin(PanelCaller.PATIENCE);
+            return new Oath(vouches ? testimony.get().node() : "", memory.savedRevision());
         });
     }
 
-    private Shown load() {
-        try {
-            Stored stored = Json.read(Files.readAllBytes(file), Stored.class);
-            return stored != null
-                            && stored.equals(Stored.of(clusterId.get(), stored.mark, stored.revision, stored.entry))
-                    ? new Shown(new Sighting(stored.mark, stored.revision), stored.entry.orElse(EntryId.NONE))
-                    : Shown.NOTHING;
-        } catch (IOException | IllegalArgumentException _) {
-            // A worker that cannot remember is no witness.
-            return Shown.NOTHING;
-        }
-    }
-
-    private synchronized boolean save() {
-        Shown now = seen;
-        if (!closed && !now.equals(saved)) {
-            try {
-                Stored stored = Stored.of(
-                        clusterId.get(), now.sighting.mark(), now.sighting.revision(), Optional.of(now.entry));
-                DurableFiles.replace(file, Json.toBytes(stored));
-                saved = now;
-            } catch (IOException e) {
-                log.debug("Cannot write %s: %s", file, e.getMessage());
-            }
-        }
-        return now.equals(saved);
-    }
-
     @Override
-    public synchronized void close() {
+    public void close() {
         speaker.close();
         saver.close();
-        save();
-        closed = true;
+        memory.close();
     }
 }

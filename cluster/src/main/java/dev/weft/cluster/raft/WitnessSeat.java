@@ -1,19 +1,19 @@
 package dev.weft.cluster.raft;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.raft.Incarnations.Incarnation;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -32,7 +32,7 @@ public final class WitnessSeat {
             new Endpoint<>("witness.catch-up", CatchingUp.class, Boolean.class);
 
     /** Returns what the witness remembered before. A promise of term 0 only looks. */
-    static final Endpoint<Promise, Answer> PROMISE = new Endpoint<>("witness.promise", Promise.class, Answer.class);
+    static final Endpoint<Promise, Promised> PROMISE = new Endpoint<>("witness.promise", Promise.class, Promised.class);
 
     /** Returns what the witness remembers afterwards. */
     static final Endpoint<Showing, Witnessed> RECORD = new Endpoint<>("witness.record", Showing.class, Witnessed.class);
@@ -49,7 +49,10 @@ public final class WitnessSeat {
 
     record Answer(Witnessed witnessed, boolean current) {}
 
-    record Promise(long token, long term) {}
+    /** @param known comes from a gateway that rejoins, of which the absent ones have not heard */
+    record Promise(long token, long term, List<Incarnation> known) {}
+
+    record Promised(Answer answer, List<Incarnation> known) {}
 
     record Showing(long token, EntryId replaced, EntryId entry) {}
 
@@ -58,15 +61,21 @@ public final class WitnessSeat {
     private final Path file;
     private final Supplier<String> owner;
     private final long start = RANDOM.nextLong();
+    private final Incarnations incarnations;
     private volatile boolean current;
+    private boolean slow;
 
-    /** What is known to be on the disk. It is null until the file has been read. */
+    /** The term that is known to be on the disk, up to which a promise needs no sync. */
+    private long reservedTerm;
+
+    /** The disk is known to have this entry, and at least this term. It is null until the file has been read. */
     private volatile @Nullable Memory saved;
 
     /** @param owner names the node and its cluster, so that a file which was made for others counts as damaged */
     public WitnessSeat(Path file, Supplier<String> owner) {
         this.file = file;
         this.owner = owner;
+        this.incarnations = new Incarnations(file.resolveSibling(Incarnations.FILE_NAME));
     }
 
     public void serve(Rpc rpc) {
@@ -74,7 +83,11 @@ public final class WitnessSeat {
         rpc.handle(CATCH_UP, this::catchUp);
         rpc.handle(PROMISE, promise -> {
             boolean wasCurrent = current;
-            return new Answer(promise.term == 0 ? recall(promise.token) : promise(promise), wasCurrent);
+            if (promise.term == 0) {
+                return new Promised(new Answer(recall(promise.token), wasCurrent), List.of());
+            }
+            incarnations.hear(promise.known);
+            return new Promised(new Answer(promise(promise), wasCurrent), incarnations.all());
         });
         rpc.handle(RECORD, this::record);
     }
@@ -95,21 +108,23 @@ public final class WitnessSeat {
 
     synchronized Witnessed promise(Promise promise) throws IOException {
         Witnessed before = recall(promise.token);
-        change(promise.token, before, before.promise(promise.term));
+        if (promise.term > before.term()) {
+            Witnessed after = before.promise(promise.term);
+            if (promise.term > reservedTerm) {
+                write(new Memory(promise.token, slow ? after.withReserve() : after));
+            }
+            saved = new Memory(promise.token, after);
+        }
         return before;
     }
 
     synchronized Witnessed record(Showing showing) throws IOException {
         Witnessed before = recall(showing.token);
         Witnessed after = before.record(showing.replaced, showing.entry);
-        change(showing.token, before, after);
-        return after;
-    }
-
-    private void change(long token, Witnessed before, Witnessed after) throws IOException {
         if (!after.equals(before)) {
-            save(new Memory(token, after));
+            save(new Memory(showing.token, after));
         }
+        return after;
     }
 
     /** Takes no lock once the file has been read, so that a read does not wait for another's sync. */
@@ -137,24 +152,24 @@ public final class WitnessSeat {
         return Optional.ofNullable(saved);
     }
 
-    /** Overwrites the file in place, which needs no free space. It lies within one sector, which is written whole or not at all. */
     private void save(Memory memory) throws IOException {
-        byte[] bytes = encode(memory);
+        write(memory);
+        saved = memory;
+    }
+
+    private void write(Memory memory) throws IOException {
+        Deadline due = Deadline.after(PanelCaller.PATIENCE);
+        reservedTerm = 0;
         if (Files.notExists(file)) {
-            DurableFiles.replace(file, bytes);
+            DurableFiles.replace(file, encode(memory));
         } else {
-            try (FileChannel channel = FileChannel.open(file, WRITE)) {
-                ByteBuffer buffer = ByteBuffer.wrap(bytes);
-                while (buffer.hasRemaining()) {
-                    channel.write(buffer);
-                }
-                channel.force(false);
-            }
+            DurableFiles.overwrite(file, encode(memory), true);
             if (saved == null) {
                 DurableFiles.sync(file.resolveSibling("."));
             }
         }
-        saved = memory;
+        reservedTerm = memory.witnessed.term();
+        slow = due.passed();
     }
 
     private byte[] encode(Memory memory) {

@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.catalog.Lineage;
+
 /**
  * All that a witness remembers, and the rules by which that changes. It is what a Raft voter remembers, without the log.
  *
@@ -9,8 +11,24 @@ package dev.weft.cluster.raft;
 record Witnessed(long term, EntryId last) {
     static final Witnessed NOTHING = new Witnessed(0, EntryId.NONE);
 
+    /** More than the elections that can fail during the slowest sync. */
+    private static final long TERMS_RESERVED = 1000;
+
     Witnessed promise(long newTerm) {
         return new Witnessed(Math.max(term, newTerm), last);
+    }
+
+    /**
+     * What a witness with a slow disk saves for a promise. The election is over before that sync is, so the next ones must need
+     * none. If the witness restarts, it has promised more than anyone has asked, which is safe.
+     */
+    Witnessed withReserve() {
+        return promise(term + TERMS_RESERVED);
+    }
+
+    /** The term that a gateway takes up. One of a later lineage would dismiss the witnesses without an operator. */
+    long termAfter(long own) {
+        return Lineage.startOf(term) <= own ? Math.max(term, own) : own;
     }
 
     /**

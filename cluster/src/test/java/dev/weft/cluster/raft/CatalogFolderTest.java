@@ -104,6 +104,7 @@ final class CatalogFolderTest {
         for (boolean failed = true; failed; steps++) {
             CatalogFolder folder = copy("copy-" + steps);
             Files.delete(folder.root().resolve("confirmed"));
+            Files.delete(folder.root().resolve("confirmed-spare"));
             LogPosition last = folder.survey().last();
 
             FailingDisk disk = new FailingDisk(steps);
@@ -128,6 +129,7 @@ final class CatalogFolderTest {
     void aFolderWithoutItsMarkCountsAsCutUntilItsCatchUpIsWhole() throws IOException {
         CatalogFolder folder = copy("copy");
         Files.delete(folder.root().resolve("confirmed"));
+        Files.delete(folder.root().resolve("confirmed-spare"));
         prepare(folder, false);
         LogPosition last = folder.survey().last();
         folder.keepForCatchUp(last, after(last, 9));
@@ -144,6 +146,7 @@ final class CatalogFolderTest {
         LogPosition last = folder.survey().last();
         folder.keepForCatchUp(last, after(last, 9));
         Files.delete(folder.root().resolve(lost));
+        Files.delete(folder.root().resolve("confirmed-spare"));
         prepare(folder, false);
         assertThat(new CatchUp(folder).isCut(last, last)).isEqualTo(cut);
 

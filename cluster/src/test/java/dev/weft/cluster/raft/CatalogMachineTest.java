@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -24,7 +25,7 @@ final class CatalogMachineTest {
         var error = new OutOfMemoryError("Java heap space");
         var machine = new CatalogMachine(
                 new CatalogFolder(directory),
-                new ConfirmedMark(directory.resolve("mark"), new LogPosition(0, 0), false),
+                new ConfirmedMark(List.of(directory.resolve("mark")), new LogPosition(0, 0), false),
                 () -> 1,
                 _ -> {
                     throw error;

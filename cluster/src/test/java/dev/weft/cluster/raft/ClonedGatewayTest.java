@@ -4,8 +4,11 @@ import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.TestCluster;
+import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Dispatcher;
 import dev.weft.cluster.rpc.Endpoint;
@@ -14,14 +17,17 @@ import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcFrame;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.cluster.rpc.Unreachable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -31,6 +37,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two processes answer to one address, which sockets on one machine cannot show: here calls are passed in memory. */
 @Execution(ExecutionMode.CONCURRENT)
 final class ClonedGatewayTest {
+    private static final Member WORKER =
+            new Member("w", new Address("w", 1), "w", "", false, true, 1, 1, Member.State.ACTIVE);
+
+    private final Worker worker = new Worker();
+    private final List<Registration> keepers = new ArrayList<>();
+    private volatile List<Gateway> reachingTheWorker = List.of();
+    private volatile boolean workerIsShownEntries = true;
     private final List<Gateway> started = new CopyOnWriteArrayList<>();
     private List<Address> addresses;
 
@@ -42,6 +55,7 @@ final class ClonedGatewayTest {
 
     @AfterEach
     void stop() {
+        keepers.forEach(Registration::close);
         started.forEach(gateway -> gateway.catalog.close());
     }
 
@@ -66,6 +80,46 @@ final class ClonedGatewayTest {
         sides = List.of(with(others, original));
         await("the original to catch up", () -> succeeds(original.catalog::snapshot));
         assertThat(original.catalog.latest().get("key", String.class)).contains("new");
+    }
+
+    /** The absent gateway has never heard of the clone, and the single witness's silence does not hold the other two up. */
+    @Test
+    void aSingleWitnessThatVouchedForACloneHelpsTheOriginalNoMore() throws IOException {
+        List<Gateway> all = start(3);
+        Gateway original = all.get(0);
+        Gateway voucher = all.get(1);
+        Gateway absent = all.get(2);
+        new WitnessSeat(root.resolve("witnessed"), WORKER::id).serve(worker);
+        reachingTheWorker = started;
+        all.forEach(gateway -> keepers.add(gateway.catalog.keepWitnesses(() -> List.of(WORKER), _ -> true)));
+        awaitPanel(all, Set.of());
+        sides = List.of(List.of(original, voucher));
+        awaitPanel(sides.getFirst(), Set.of(original.address, voucher.address));
+        keepers.forEach(Registration::close);
+        put(voucher, "old");
+        sides = List.of();
+        await("the lead to end", () -> !original.catalog.isLeader());
+        TestCluster.copy(root.resolve("process-0"), root.resolve("process-3"));
+        Gateway clone = new Gateway(original.address);
+        workerIsShownEntries = false;
+        sides = List.of(List.of(clone, voucher));
+        put(clone, "new");
+
+        reachingTheWorker = List.of(original, absent);
+        workerIsShownEntries = true;
+        sides = List.of(List.of(clone, voucher), List.of(original, absent));
+        assertThat(IntStream.range(0, 2).mapToObj(_ -> tryToRead(absent.catalog)))
+                .containsOnly(Optional.empty());
+    }
+
+    private static void awaitPanel(List<Gateway> gateways, Set<Address> core) {
+        await(
+                "the panel",
+                () -> gateways.stream()
+                        .map(one ->
+                                one.catalog.latest().get(Panel.KEY, Panel.class).orElse(Panel.NONE))
+                        .allMatch(panel ->
+                                panel.seats().size() == 1 && panel.core().equals(core)));
     }
 
     private List<Gateway> start(int count) {
@@ -115,6 +169,11 @@ final class ClonedGatewayTest {
         @Override
         public <Q, R> RpcMessage<R> exchange(
                 Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
+            if (peer.address().equals(WORKER.address())
+                    && (workerIsShownEntries || !endpoint.equals(WitnessSeat.RECORD))
+                    && reachingTheWorker.contains(this)) {
+                return worker.exchange(peer, endpoint, request, timeout);
+            }
             Gateway callee = sides.stream()
                     .filter(side -> side.contains(this))
                     .flatMap(List::stream)
@@ -123,6 +182,21 @@ final class ClonedGatewayTest {
                     .orElseThrow(() -> new Unreachable(peer, "the network is cut", null));
             RpcFrame response = callee.dispatcher.answer(Dispatcher.request(endpoint, request));
             return Dispatcher.result(peer, endpoint, response);
+        }
+    }
+
+    private static final class Worker implements Rpc {
+        private final Dispatcher dispatcher = new Dispatcher();
+
+        @Override
+        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
+            dispatcher.register(endpoint, handler);
+        }
+
+        @Override
+        public <Q, R> RpcMessage<R> exchange(
+                Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
+            return Dispatcher.result(peer, endpoint, dispatcher.answer(Dispatcher.request(endpoint, request)));
         }
     }
 }

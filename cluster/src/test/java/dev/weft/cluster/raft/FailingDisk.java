@@ -1,6 +1,7 @@
 package dev.weft.cluster.raft;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -26,6 +27,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileAttributeView;
 import java.nio.file.attribute.UserPrincipalLookupService;
 import java.nio.file.spi.FileSystemProvider;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -42,9 +44,14 @@ final class FailingDisk extends FileSystemProvider {
 
     private final FileSystem view = new View();
     private int stepsLeft;
+    private volatile Duration stepTime = Duration.ZERO;
 
     FailingDisk(int goodSteps) {
         stepsLeft = goodSteps;
+    }
+
+    void slowDown(Duration eachStep) {
+        stepTime = eachStep;
     }
 
     boolean hasFailed() {
@@ -57,6 +64,7 @@ final class FailingDisk extends FileSystemProvider {
     }
 
     private void step() throws IOException {
+        Uninterruptibles.sleepUninterruptibly(stepTime);
         if (stepsLeft-- == 0) {
             throw new IOException("The disk failed");
         }

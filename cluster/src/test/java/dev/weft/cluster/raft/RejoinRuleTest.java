@@ -7,7 +7,6 @@ import dev.weft.cluster.raft.RejoinRule.Bound;
 import dev.weft.cluster.raft.RejoinRule.Verdict;
 import dev.weft.cluster.raft.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.knownbugs.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -48,16 +47,26 @@ final class RejoinRuleTest {
     }
 
     @Test
-    @KnownBug(value = "empty-panel-keeps-a-restart-from-its-witness", failsWith = "the panels to hear")
     void anEmptyPanelThatWasNeverCommittedKeepsNoRestartFromTheWitness() {
         Panel panel =
                 new Panel(3, Set.of(new Panel.Seat("w", gateway(9), 1)), Set.of(gateway(1), gateway(2), gateway(3)));
         List<Panel> panels = List.of(panel, new Panel(3, Set.of(), Set.of()));
         ReplicaStatus self = Status.ours(2, 3, 20).under(panel, false);
-        ReplicaStatus leader = Status.ours(1, 3, 21).under(panels, true);
+        ReplicaStatus leader =
+                Status.ours(1, 3, 21).under(RejoinRule.panelsToShow(panels, 3, new LogPosition(3, 21)), true);
         assertThat(RejoinRule.panelsToHear(self, List.of(leader, follower(3, 3, 20))))
                 .as("the panels to hear")
                 .contains(panel);
+        assertThat(RejoinRule.panelsToHear(
+                        Status.ours(2, 3, 21).under(panels, false), List.of(leader, follower(3, 3, 20))))
+                .as("if the restarted gateway has the empty panel too")
+                .contains(panel);
+        assertThat(RejoinRule.panelsToShow(panels, 4, new LogPosition(4, 22)))
+                .as("if an earlier leader has named it, and may have committed it")
+                .isEqualTo(panels);
+        assertThat(RejoinRule.panelsToShow(panels, 3, new LogPosition(4, 22)))
+                .as("if a later leader may have committed it")
+                .isEqualTo(panels);
     }
 
     @Test
@@ -127,7 +136,7 @@ final class RejoinRuleTest {
     }
 
     @Test
-    void gatewaysThatHaveMovedGoOnOnlyIfAllAnswerAndMostHaveTheirDisksAndNoOldOneRuns() {
+    void gatewaysThatHaveMovedGoOnUnaskedOnlyIfAllAnswerAndMostHaveTheirDisksAndNoOldOneRuns() {
         Set<Address> moved = Set.of(gateway(6), gateway(7), gateway(8), gateway(9), gateway(10));
         List<ReplicaStatus> most = List.of(restarted(6, 3, 21), restarted(7, 3, 20), wiped(8), wiped(9));
         List<ReplicaStatus> all = with(most, restarted(10, 3, 20));
@@ -135,14 +144,15 @@ final class RejoinRuleTest {
                 .filteredOn(one -> MoveRule.namesNewVoters(one, moved, all))
                 .containsExactly(gateway(6));
 
-        assertThat(List.of(most, with(most, wiped(10)), with(all, restarted(1, 3, 20))))
+        assertThat(MoveRule.mayLoseCommits(moved, all)).isFalse();
+        assertThat(MoveRule.mayLoseCommits(moved, with(most, wiped(10)))).isTrue();
+        assertThat(List.of(most, with(all, restarted(1, 3, 20))))
                 .noneMatch(answers -> MoveRule.namesNewVoters(gateway(6), moved, answers));
         assertThat(all).noneMatch(one -> MoveRule.setsLogAside(one, moved, all));
     }
 
     /** At their old addresses the same recovery would go on from the newest log. */
     @Test
-    @KnownBug(value = "moved-gateways-cannot-give-up-a-commit", failsWith = "the gateway that names the new voters")
     void gatewaysThatHaveMovedAreRecoveredAlthoughNoLogHasTheLastCommit() {
         Set<Address> moved = Set.of(gateway(6), gateway(7), gateway(8), gateway(9), gateway(10));
         ReplicaStatus wentBack = Status.ours(7, 3, 10).knowingOfCommit(22);
@@ -150,6 +160,7 @@ final class RejoinRuleTest {
         assertThat(moved.stream().filter(one -> MoveRule.namesNewVoters(one, moved, all)))
                 .as("the gateway that names the new voters")
                 .containsExactly(gateway(6));
+        assertThat(MoveRule.mayLoseCommits(moved, all)).isTrue();
     }
 
     private static List<ReplicaStatus> with(List<ReplicaStatus> some, ReplicaStatus another) {

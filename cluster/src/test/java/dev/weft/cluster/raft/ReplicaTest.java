@@ -74,7 +74,8 @@ final class ReplicaTest {
                 self,
                 gateways,
                 caller("ours"),
-                new PanelCaller(rpc, new Whereabouts(), Runnable::run),
+                new PanelCaller(rpc, new Whereabouts(), new Incarnations(root.resolve("lives")), Runnable::run),
+                new ColdStart(),
                 _ -> onChange.run());
         replica.gate().learn(new RejoinRule.Bound(0, LogPosition.NONE, false));
     }
@@ -104,6 +105,17 @@ final class ReplicaTest {
         assertThat(newer.get().getResult()).isEqualTo(AppendResult.SUCCESS);
         assertThat(newer.get().getMatchIndex()).isEqualTo(2);
         assertThat(folder.survey().last()).isEqualTo(new LogPosition(2, 2));
+    }
+
+    /** The leader may have confirmed it and been resumed since, however little time has passed. */
+    @Test
+    void aReadIsToldOfAnEntryAsSoonAsThatIsAcknowledged() throws Exception {
+        LogPosition last = LogPosition.NONE;
+        for (int index = 0; index < 5; index++) {
+            append(entries(1, last, 1));
+            assertThat(replica.loyalty().mayHaveConfirmed(1)).isEqualTo(index);
+            last = new LogPosition(1, index);
+        }
     }
 
     @Test

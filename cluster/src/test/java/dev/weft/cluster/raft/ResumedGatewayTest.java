@@ -2,17 +2,21 @@ package dev.weft.cluster.raft;
 
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Comparators;
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.CatalogRecovery;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.CatalogRetries;
+import dev.weft.cluster.catalog.CatalogService;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.QuorumCaller.Stamp;
@@ -40,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -65,6 +70,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 final class ResumedGatewayTest {
+    /** No cut keeps the test's own calls from a node. */
+    private static final Address TEST = new Address("test", 1);
+
     private final Map<Address, Node> nodes = new ConcurrentHashMap<>();
     private final Set<Address> cutOff = ConcurrentHashMap.newKeySet();
     private final List<Registration> parts = new ArrayList<>();
@@ -76,7 +84,7 @@ final class ResumedGatewayTest {
     private volatile Address forgetful;
 
     private volatile Set<Address> paused = Set.of();
-    private volatile Duration witnessSyncTime = Duration.ZERO;
+    private final FailingDisk workersDisk = new FailingDisk(Integer.MAX_VALUE);
     private volatile List<Member> living = List.of();
     private Address leader;
     private Address second;
@@ -186,27 +194,58 @@ final class ResumedGatewayTest {
     }
 
     @Test
-    @KnownBug(value = "slow-witnesses-stop-the-catalog", failsWith = "a commit beside slow jurors")
-    void theOnlyGatewayWaitsForSlowJurors() {
-        RaftCatalog catalog = catalogs.get(startAlone());
-        witnessSyncTime = Duration.ofSeconds(3);
+    void theOnlyGatewayWaitsForSlowJurors() throws IOException {
+        Address only = startAlone();
+        RaftCatalog catalog = catalogs.get(only);
+        cutOff.addAll(List.of(new Address("w0", 1), new Address("w1", 1)));
+        workersDisk.slowDown(CatalogRetries.PATIENCE.plusSeconds(1));
+
         Transaction change = Transaction.on(catalog.latest()).put("key", "new").build();
-        assertThat(succeeds(() -> catalog.commit(change)))
-                .as("a commit beside slow jurors")
-                .isTrue();
+        long revision = catalog.commit(change).revision();
+        for (String worker : List.of("w2", "w3", "w4")) {
+            assertThat(Files.readString(root.resolve(worker))).contains("\"revision\":" + revision);
+        }
+        workersDisk.slowDown(Duration.ZERO);
     }
 
     @Test
-    @KnownBug(value = "slow-witnesses-stop-the-catalog", failsWith = "a read beside slow witnesses")
+    void aWorkersCallWaitsForSlowJurorsToo() {
+        Address only = startAlone();
+        new CatalogService(catalogs.get(only), nodes.get(only));
+        var remote = new RemoteCatalog(connect(new Address("w0", 1)), () -> List.of(only), 0, Runnable::run);
+        workersDisk.slowDown(CatalogRetries.PATIENCE.plusSeconds(1));
+
+        assertThat(remote.commit(Transaction.on(catalogs.get(only).latest())
+                                .put("key", "new")
+                                .build())
+                        .committed())
+                .isTrue();
+        workersDisk.slowDown(Duration.ZERO);
+    }
+
+    @Test
     void slowWitnessesElectALeader() {
         start(3);
-        witnessSyncTime = Duration.ofSeconds(3);
+        workersDisk.slowDown(Ballot.WINDOW.plusSeconds(1));
         cutOff.addAll(catalogs.keySet());
         await("the lead to end", () -> catalogs.values().stream().noneMatch(RaftCatalog::isLeader));
         cutOff.removeAll(List.of(second, third));
-        assertThat(IntStream.range(0, 3).anyMatch(_ -> succeeds(catalogs.get(second)::snapshot)))
-                .as("a read beside slow witnesses")
-                .isTrue();
+
+        put(second, "new");
+        workersDisk.slowDown(Duration.ZERO);
+        assertThat(awaitRead(third)).isEqualTo("new");
+    }
+
+    /** A slow witness that restarts has promised all the terms that it had reserved. */
+    @Test
+    void aCandidateDoesNotCountUpToTheTermThatTheWitnessesHavePromised() {
+        start(3);
+        cutOff.addAll(catalogs.keySet());
+        assertThat(callerOfWitnesses().promises(panelAt(second).seats(), 100_000))
+                .hasSize(3);
+        cutOff.removeAll(List.of(second, third));
+
+        assertThat(awaitRead(second)).isEqualTo("old");
     }
 
     private Address startAlone() {
@@ -221,7 +260,7 @@ final class ResumedGatewayTest {
                 Transaction.on(snapshot).put(RaftCatalog.CLUSTER_KEY, "ours").build());
         for (Member worker : living) {
             Witness witness = new Witness(
-                    root.resolve(worker.id()),
+                    workersDisk.at(root.resolve(worker.id())),
                     () -> List.of(only),
                     connect(worker.address()),
                     () -> "ours",
@@ -293,22 +332,40 @@ final class ResumedGatewayTest {
 
     @Test
     void ofTwoBranchesARecoveryTakesTheConfirmedOne() {
-        recoverFromTwoBranches(true);
+        leaveTwoBranches(true);
+        await("a recovery", () -> {
+            tryToRecover();
+            return succeeds(catalogs.get(third)::snapshot);
+        });
+        assertThat(awaitRead(third)).isEqualTo("new");
     }
 
     @Test
-    @KnownBug(value = "recovery-can-take-an-unconfirmed-branch", failsWith = "the confirmed change")
-    void aRecoveryTakesTheConfirmedBranchEvenIfItsHolderWasNeverTold() {
-        recoverFromTwoBranches(false);
+    void aRecoveryGivesUpNeitherOfTwoBranchesIfOnlyTheWitnessesKnowWhichWasConfirmed() {
+        leaveTwoBranches(false);
+        assertThat(tryToRecover())
+                .contains("Nothing was recovered, because the log at %s has parted".formatted(second));
+
+        cutOff.clear();
+        assertThat(awaitRead(third)).isEqualTo("new");
+    }
+
+    private String tryToRecover() {
+        try {
+            return String.join(". ", CatalogRecovery.force(List.copyOf(catalogs.keySet()), nodes.get(leader)));
+        } catch (ClusterException e) {
+            return e.getMessage();
+        }
     }
 
     /** The unconfirmed branch is the longer, and most gateways have it. The witnesses are lost. */
-    private void recoverFromTwoBranches(boolean holderWasTold) {
+    private void leaveTwoBranches(boolean holderWasTold) {
         start(3);
         AppendEntriesRequestProto heartbeat = awaitHeartbeat();
         living.forEach(worker -> cutOff.add(worker.address()));
         cutOff.add(second);
         LogEntryProto forgotten = entryAfter(heartbeat);
+        showToTheWitnesses(LogEntries.idOf(forgotten));
         long commit = holderWasTold ? forgotten.getIndex() : heartbeat.getLeaderCommit();
         sendInTheLeadersName(
                 second, heartbeat.toBuilder().setLeaderCommit(commit).build(), forgotten);
@@ -320,16 +377,6 @@ final class ResumedGatewayTest {
         cutOff.add(leader);
         await("the lead to end", () -> !resumed.isLeader());
         cutOff.removeAll(catalogs.keySet());
-
-        await("a recovery", () -> {
-            try {
-                return !CatalogRecovery.force(List.copyOf(catalogs.keySet()), nodes.get(leader))
-                        .isEmpty();
-            } catch (ClusterException _) {
-                return catalogs.values().stream().anyMatch(RaftCatalog::isLeader);
-            }
-        });
-        assertThat(awaitRead(third)).as("the confirmed change").isEqualTo("new");
     }
 
     /** The worker has seen the same mark and revision as the gateway has now, but in the future that the gateway forgot. */
@@ -397,8 +444,13 @@ final class ResumedGatewayTest {
         assertThat(FromFollower.read(answer).last()).isEqualTo(LogEntries.idOf(entry));
     }
 
+    private PanelCaller callerOfWitnesses() {
+        return new PanelCaller(
+                connect(TEST), new Whereabouts(), new Incarnations(root.resolve("lives")), Runnable::run);
+    }
+
     private void showToTheWitnesses(EntryId entry) {
-        PanelCaller caller = new PanelCaller(nodes.get(second), new Whereabouts(), Runnable::run);
+        PanelCaller caller = callerOfWitnesses();
         for (Panel.Seat seat : panelAt(second).seats()) {
             assertThat(caller.record(seat, caller.look(seat).last(), entry).last())
                     .isEqualTo(entry);
@@ -415,7 +467,7 @@ final class ResumedGatewayTest {
     private void start(int workerCount) {
         living = workers(workerCount);
         for (Member worker : living) {
-            new WitnessSeat(root.resolve(worker.id()), worker::id).serve(connect(worker.address()));
+            new WitnessSeat(workersDisk.at(root.resolve(worker.id())), worker::id).serve(connect(worker.address()));
         }
         List<Address> gateways = IntStream.range(0, 3)
                 .mapToObj(number -> new Address("g" + number, 1))
@@ -482,7 +534,7 @@ final class ResumedGatewayTest {
     private static byte[] agreeTo(String endpoint, ByteBuffer request) throws IOException {
         FromFollower behind = new FromFollower(EntryId.NONE);
         if (endpoint.equals(Loyalty.ASK.name())) {
-            return Json.toBytes(new Loyalty(0, EntryId.NONE, -1, true, false));
+            return Json.toBytes(new Loyalty(0, EntryId.NONE, -1, true, Hearing.Need.NONE));
         }
         if (endpoint.equals(RatisTransport.VOTE.name())) {
             var vote = RequestVoteRequestProto.parseFrom(request);
@@ -540,22 +592,29 @@ final class ResumedGatewayTest {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            if (endpoint.equals(Witness.SUMMON)
-                    || (request.value() instanceof WitnessSeat.Promise promise && promise.term() > 0)) {
-                Uninterruptibles.sleepUninterruptibly(Comparators.min(witnessSyncTime, timeout));
-                if (witnessSyncTime.compareTo(timeout) > 0) {
-                    throw new Unreachable(peer, "it is still syncing", null);
-                }
-            }
             if (paused.contains(peer.address())) {
                 Uninterruptibles.sleepUninterruptibly(Leadership.TIMEOUT);
                 throw new Unreachable(peer, "it is paused", null);
             }
             Node callee = nodes.get(peer.address());
-            if (callee == null || cutOff.contains(address) || cutOff.contains(peer.address())) {
+            if (callee == null
+                    || cutOff.contains(address)
+                    || (cutOff.contains(peer.address()) && !address.equals(TEST))) {
                 throw new Unreachable(peer, "the network is cut", null);
             }
-            return callee.answer(endpoint, request);
+            if (catalogs.containsKey(address) && catalogs.containsKey(peer.address())) {
+                return callee.answer(endpoint, request);
+            }
+            try {
+                return CompletableFuture.supplyAsync(
+                                () -> callee.answer(endpoint, request),
+                                Thread.ofPlatform().daemon()::start)
+                        .orTimeout(timeout.toNanos(), NANOSECONDS)
+                        .join();
+            } catch (CompletionException e) {
+                Throwables.throwIfUnchecked(e.getCause());
+                throw new Unreachable(peer, "it did not answer in time", e);
+            }
         }
 
         <Q, R> RpcMessage<R> answer(Endpoint<Q, R> endpoint, RpcMessage<Q> request) {

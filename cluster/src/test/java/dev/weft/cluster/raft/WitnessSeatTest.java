@@ -9,6 +9,7 @@ import dev.weft.cluster.raft.WitnessSeat.Showing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +31,7 @@ final class WitnessSeatTest {
 
     @Test
     void whatWasWitnessedAndPromisedOutlastsARestart() throws IOException {
-        seat.promise(new Promise(token, 5));
+        seat.promise(new Promise(token, 5, List.of()));
         WitnessSeat restarted = new WitnessSeat(file, () -> "node");
         assertThat(restarted.enrol().token()).isEqualTo(token);
         assertThat(restarted.record(new Showing(token, SHOWN, new EntryId(new LogPosition(4, 11), 78))))
@@ -45,6 +46,22 @@ final class WitnessSeatTest {
         assertThat(restarted.catchUp(new CatchingUp(earlierStart, commit))).isFalse();
         assertThat(restarted.catchUp(new CatchingUp(restarted.enrol().start(), commit)))
                 .isTrue();
+    }
+
+    @Test
+    void aSlowWitnessSyncsOnceForManyPromisesAndKeepsThemAllAfterARestart() throws IOException {
+        var disk = new FailingDisk(Integer.MAX_VALUE);
+        disk.slowDown(PanelCaller.PATIENCE);
+        var slow = new WitnessSeat(disk.at(file), () -> "node");
+        slow.promise(new Promise(token, 5, List.of()));
+        byte[] afterTheFirst = Files.readAllBytes(file);
+
+        assertThat(slow.promise(new Promise(token, 6, List.of()))).isEqualTo(new Witnessed(5, SHOWN));
+        assertThat(file).hasBinaryContent(afterTheFirst);
+        assertThat(new WitnessSeat(file, () -> "node")
+                        .promise(new Promise(token, 6, List.of()))
+                        .term())
+                .isGreaterThanOrEqualTo(6);
     }
 
     @Test
@@ -68,7 +85,8 @@ final class WitnessSeatTest {
 
     private void assertThatTheSeatIsLost(WitnessSeat restarted) throws IOException {
         assertThat(restarted.enrol().token()).isNotEqualTo(token);
-        assertThatThrownBy(() -> restarted.promise(new Promise(token, 5))).hasMessageContaining("has lost");
+        assertThatThrownBy(() -> restarted.promise(new Promise(token, 5, List.of())))
+                .hasMessageContaining("has lost");
     }
 
     @Test

@@ -29,13 +29,14 @@ public final class DrainCommand implements Callable<Integer> {
     private static final Duration PLANNING_TIME = Duration.ofSeconds(6);
 
     /** Each query says what the drain of a node waits for, if anything. */
-    private static final List<String> OBSTACLES =
-            List.of("SELECT min(waits_for) FROM weft.system.copy_groups WHERE contains(node_ids, %s)", """
+    private static final List<String> OBSTACLES = List.of(
+            "SELECT min(waits_for) FROM weft.system.copy_groups WHERE contains(node_ids, %s)",
+            """
             SELECT CASE
                 WHEN count_if(node_id = %s AND gateway AND alive) > 0 THEN 'the gateway to be stopped again'
                 WHEN 2 * count_if(alive) <= count(*)
                 THEN 'most of the nodes to answer; start those that are down, or add new ones' END
-            FROM weft.system.nodes""");
+            FROM weft.system.nodes""", "SELECT stop_waits_for FROM weft.system.nodes WHERE node_id = %s AND health <> 'away'");
 
     @Mixin
     private GatewayOptions server;

@@ -56,8 +56,13 @@ public final class RecoverCommand implements Runnable {
                 .map(text -> Address.parse(text, Gateway.DEFAULT_PORT))
                 .toList();
         Secret secret = secretFile == null ? Secret.NONE : Secret.read(secretFile);
-        CatalogRecovery.checkSurvivors(addresses, secret, encrypt);
-        if (warnOfMissingFiles(addresses, secret) && !yes && !operatorAgrees()) {
+        boolean moveMayLose =
+                CatalogRecovery.survivors(addresses, secret, encrypt).moveMayLose();
+        if (moveMayLose) {
+            System.out.println(
+                    "The gateways have moved, and the folders that came with them may lack confirmed changes.");
+        }
+        if ((warnOfMissingFiles(addresses, secret) || moveMayLose) && !yes && !operatorAgrees()) {
             throw new CommandException("nothing was recovered; to go on all the same, answer yes or give --yes");
         }
         CatalogRecovery.force(addresses, secret, encrypt).forEach(System.out::println);

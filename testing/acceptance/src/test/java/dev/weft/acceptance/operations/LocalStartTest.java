@@ -15,13 +15,15 @@ final class LocalStartTest {
             sql.execute("CREATE TABLE kept AS SELECT 7 AS n");
             sql.run("ANNOUNCE NODE 'node-1' AWAY FOR '15m'");
             startOnceTheEngineAvoidsTheWorker(cluster, sql);
-            assertThat(sql.value("SELECT health FROM system.nodes WHERE NOT gateway")).isEqualTo("away");
+            assertThat(sql.value("SELECT health FROM system.nodes WHERE NOT gateway"))
+                    .isEqualTo("away");
 
             // The drain never ends, since it would leave the table one copy.
             sql.run("DRAIN NODE 'node-1' FORCE");
             sql.run("ANNOUNCE NODE 'node-1' BACK");
             startOnceTheEngineAvoidsTheWorker(cluster, sql);
-            assertThat(sql.value("SELECT state FROM system.nodes WHERE NOT gateway")).isEqualTo("draining");
+            assertThat(sql.value("SELECT state FROM system.nodes WHERE NOT gateway"))
+                    .isEqualTo("draining");
         }
     }
 

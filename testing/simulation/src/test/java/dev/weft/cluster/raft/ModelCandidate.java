@@ -29,7 +29,8 @@ final class ModelCandidate {
         Round round = current.get();
         Quorum quorum = self.quorum(Plant.MAJORITY_ELECTS);
         round.votes.forEach((voter, last) -> {
-            if (quorum.counts(memory.log, last, round.witnessed) || self.plants(Plant.VOTES_OF_FORKED_LOGS_COUNT)) {
+            if (quorum.counts(memory.log, memory.commit, last, round.witnessed)
+                    || self.plants(Plant.VOTES_OF_FORKED_LOGS_COUNT)) {
                 round.counted.add(voter);
             }
         });
@@ -42,6 +43,7 @@ final class ModelCandidate {
                 quorum.disownedAfter(memory.log, memory.commit, forked, round.witnessed)
                         .ifPresent(self::stopAsForgetful);
             }
+            round.witnessed.values().forEach(witnessed -> self.heardOfTerm(witnessed.termAfter(memory.term)));
         } else if (round.purpose == Purpose.PRE_VOTE) {
             if (self.world.voters.isMajority(round.supporting)) {
                 memory.term = memory.knownTerm() + 1;

@@ -2,6 +2,8 @@ package dev.weft.cluster.raft;
 
 import static java.util.Comparator.comparing;
 
+import com.google.common.collect.Lists;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.ModelLog.Entry;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
@@ -66,8 +68,16 @@ final class ModelGateway extends ModelNode {
         return world.gateways.stream().filter(other -> !other.equals(this)).toList();
     }
 
+    Member member() {
+        return new Member(address.host(), address, address.host(), rack, true, true, 1, 1, Member.State.ACTIVE);
+    }
+
+    List<Panel> panelsInLog() {
+        return Lists.transform(memory.log.panels(memory.commit), panel -> panel.in(memory.knownTerm()));
+    }
+
     List<Panel> panels() {
-        List<Panel> panels = memory.log.panels(memory.commit);
+        List<Panel> panels = List.copyOf(panelsInLog());
         if (plants(Plant.NEW_PANEL_COUNTS_ALONE)) {
             return List.of(panels.getLast());
         }
@@ -237,12 +247,16 @@ final class ModelGateway extends ModelNode {
 
     Loyalty loyalty() {
         return new Loyalty(
-                memory.knownTerm(), memory.log.lastEntry(), memory.log.last().index(), memory.caughtUp(), false);
+                memory.knownTerm(),
+                memory.log.lastEntry(),
+                memory.log.last().index(),
+                memory.caughtUp(),
+                Hearing.Need.NONE);
     }
 
     ReplicaStatus status() {
         LogPosition last = memory.log.last();
-        List<Panel> panels = panels();
+        List<Panel> panels = RejoinRule.panelsToShow(panels(), memory.ledTerm, last);
         if (plants(Plant.REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE)) {
             panels = panels.stream()
                     .map(panel ->
@@ -260,7 +274,7 @@ final class ModelGateway extends ModelNode {
                 last,
                 false,
                 false,
-                false,
+                memory.gate.isForced(),
                 memory.caughtUp(),
                 memory.gate.isUnvouched(),
                 leader.isReady(),

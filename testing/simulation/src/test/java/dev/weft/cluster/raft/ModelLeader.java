@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What a {@link ModelGateway} does while it leads, as in {@link CommitGate}, {@link ReadIndex} and {@link PanelKeeper}. */
 final class ModelLeader {
@@ -31,6 +32,7 @@ final class ModelLeader {
     void begin() {
         ModelMemory memory = self.memory;
         memory.leads = true;
+        memory.ledTerm = memory.term;
         memory.round = Optional.empty();
         memory.calls.clear();
         memory.heard.clear();
@@ -84,7 +86,7 @@ final class ModelLeader {
     }
 
     private void keepPanel() {
-        List<Panel> panels = self.memory.log.panels(self.memory.commit);
+        List<Panel> panels = self.panelsInLog();
         Set<Address> present = answeredWithin(ModelGateway.ELECTION_TIMEOUT);
         if (panels.size() > 1
                 || !self.world.voters.isMajority(present)
@@ -92,13 +94,16 @@ final class ModelLeader {
             return;
         }
         List<ModelWorker> well = self.world.workers.stream()
-                .filter(worker -> worker.runs() && worker.side == self.side)
+                .filter(worker -> worker.runs() && worker.side == self.side && !worker.diskFails)
                 .toList();
         boolean staysBinding = panels.getFirst()
                 .staysBindingAmong(
                         self.world.workers.stream().map(ModelWorker::member).toList());
         List<Member> chosen = Panel.choose(
-                well.stream().map(ModelWorker::member).toList(),
+                Stream.concat(
+                                well.stream().map(ModelWorker::member),
+                                self.world.gateways.stream().map(ModelGateway::member))
+                        .toList(),
                 member -> panels.getFirst().seats().stream()
                         .anyMatch(seat -> seat.id().equals(member.id())),
                 staysBinding);

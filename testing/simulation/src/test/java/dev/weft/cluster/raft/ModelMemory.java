@@ -25,6 +25,8 @@ final class ModelMemory {
     long electionDue;
     long leaderHeardAt = Integer.MIN_VALUE;
     boolean leads;
+    long ledTerm;
+    boolean mayBeForced;
     boolean witnessesHavePromised;
     final VoterGate gate = new VoterGate();
     private final List<Consumer<VoterGate>> gateChanges = new ArrayList<>();
@@ -128,6 +130,7 @@ final class ModelMemory {
         copy.electionDue = electionDue;
         copy.leaderHeardAt = leaderHeardAt;
         copy.leads = leads;
+        copy.ledTerm = ledTerm;
         copy.witnessesHavePromised = witnessesHavePromised;
         gateChanges.forEach(copy::changeGate);
         copy.round = round.map(Round::copy);

@@ -7,6 +7,10 @@ abstract class ModelNode {
     final Address address;
     boolean up = true;
     boolean paused;
+    String rack = "";
+
+    /** The answer to the call that was just handled waits for the disk until then. */
+    long answersAt;
 
     /** Messages pass only between nodes on the same side. */
     int side;

@@ -6,6 +6,7 @@ import dev.weft.cluster.raft.ModelMemory.Round;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.RejoinRule.Bound;
 import dev.weft.cluster.raft.WitnessSeat.Answer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,11 @@ final class ModelRejoiner {
         }
         if (RejoinRule.decide(own, answers, false) instanceof Bound bound) {
             learn(bound, "rejoined");
+        } else if (memory.mayBeForced) {
+            if (answers.size() == self.others().stream().filter(ModelNode::runs).count()
+                    && RejoinRule.decide(own, answers, true) instanceof Bound bound) {
+                memory.changeGate(gate -> gate.learnByForce(bound, Instant.EPOCH));
+            }
         } else if (!everyoneAnswered && !RejoinRule.panelsToHear(own, answers).isEmpty()) {
             askWitnesses(round.statuses, 0);
         }

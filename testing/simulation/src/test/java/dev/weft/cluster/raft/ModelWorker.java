@@ -7,24 +7,30 @@ import java.util.Optional;
 
 /** A worker in the model, which does what {@link WitnessSeat} does. */
 final class ModelWorker extends ModelNode {
+    private final ModelWorld world;
     private final Plant plant;
     private long token = 1;
     private Witnessed witnessed = Witnessed.NOTHING;
+    private Witnessed onDisk = Witnessed.NOTHING;
     private Witnessed copied = Witnessed.NOTHING;
     private long copiedToken = token;
     private long startedAt;
     boolean current = true;
     boolean draining;
+    int syncTicks;
+    boolean diskFails;
+    private long syncedAt;
 
-    ModelWorker(String name, Plant plant) {
+    ModelWorker(String name, ModelWorld world) {
         super(new Address(name, 1));
-        this.plant = plant;
+        this.world = world;
+        this.plant = world.plant;
     }
 
     Member member() {
         String name = address.host();
         return new Member(
-                name, address, name, "", false, true, 1, 1, draining ? Member.State.DRAINING : Member.State.ACTIVE);
+                name, address, name, rack, false, true, 1, 1, draining ? Member.State.DRAINING : Member.State.ACTIVE);
     }
 
     Seat seat() {
@@ -36,44 +42,66 @@ final class ModelWorker extends ModelNode {
     }
 
     void copyDisk() {
-        copied = witnessed;
+        copied = onDisk;
         copiedToken = token;
     }
 
     void restartOnTheCopy(long now) {
-        witnessed = copiedToken == token ? copied : witnessed;
+        onDisk = copiedToken == token ? copied : onDisk;
+        restart(now);
+    }
+
+    void restart(long now) {
+        witnessed = onDisk;
         current = plant == Plant.RESTARTED_WITNESS_VOUCHES;
         startedAt = now;
     }
 
     /** @param heardAt when the leader began to make sure of the entry */
     void catchUp(long heardAt, EntryId confirmed) {
-        if (!current && startedAt < heardAt) {
+        if (!current && startedAt < heardAt && !diskFails) {
             witnessed = witnessed.record(witnessed.last(), confirmed);
+            write(witnessed);
             current = witnessed.last().position().reaches(confirmed.position());
         }
     }
 
     void loseDisk() {
         witnessed = Witnessed.NOTHING;
+        onDisk = Witnessed.NOTHING;
         token += plant == Plant.EMPTY_WITNESS_KEEPS_ITS_SEAT ? 0 : 1;
     }
 
     Optional<Witnessed> promise(Seat seat, long term) {
-        if (seat.token() != token) {
+        if (seat.token() != token || (diskFails && term > onDisk.term())) {
             return Optional.empty();
         }
         Witnessed before = witnessed;
         witnessed = plant == Plant.WITNESS_PROMISES_NOTHING ? before : before.promise(term);
+        if (witnessed.term() > onDisk.term()) {
+            write(syncTicks > 0 && plant != Plant.SLOW_WITNESS_RESERVES_NO_TERMS ? witnessed.withReserve() : witnessed);
+        }
+        answersAt = term == 0 ? 0 : syncedAt;
         return Optional.of(before);
     }
 
     Optional<Witnessed> record(Seat seat, EntryId replaced, EntryId entry) {
-        if (seat.token() != token) {
+        if (seat.token() != token || diskFails) {
             return Optional.empty();
         }
+        Witnessed before = witnessed;
         witnessed = witnessed.record(
                 plant == Plant.WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM ? witnessed.last() : replaced, entry);
+        if (!witnessed.equals(before)) {
+            write(witnessed);
+        }
+        answersAt = syncedAt;
         return Optional.of(witnessed);
+    }
+
+    private void write(Witnessed content) {
+        onDisk = content;
+        // Callers give up, so the queue for the disk has a bound.
+        syncedAt = Math.clamp(syncedAt, world.now, world.now + 2L * syncTicks) + syncTicks;
     }
 }

@@ -62,7 +62,7 @@ final class ModelWorld {
     }
 
     void addWorker() {
-        workers.add(new ModelWorker("w" + workers.size(), plant));
+        workers.add(new ModelWorker("w" + workers.size(), this));
     }
 
     ModelWorker worker(Panel.Seat seat) {
@@ -94,13 +94,19 @@ final class ModelWorld {
 
     /** A call whose handler may give no answer. Either message may be lost or late, and so pass others. */
     <A> void call(ModelNode from, ModelNode to, Supplier<Optional<A>> handler, Consumer<A> onAnswer) {
-        send(from, to, () -> handler.get().ifPresent(answer -> send(to, from, () -> onAnswer.accept(answer))));
+        send(
+                from,
+                to,
+                now,
+                () -> handler.get()
+                        .ifPresent(
+                                answer -> send(to, from, Math.max(now, to.answersAt), () -> onAnswer.accept(answer))));
     }
 
-    private void send(ModelNode from, ModelNode to, Runnable delivery) {
+    private void send(ModelNode from, ModelNode to, long sentAt, Runnable delivery) {
         if (from.side == to.side && random.nextDouble() >= lossRate) {
             int delay = random.nextDouble() < lateRate ? random.nextInt(random.nextBoolean() ? 12 : 150) : 0;
-            messages.add(new Message(now + 1 + delay, nextNumber(), to, delivery));
+            messages.add(new Message(sentAt + 1 + delay, nextNumber(), to, delivery));
         }
     }
 

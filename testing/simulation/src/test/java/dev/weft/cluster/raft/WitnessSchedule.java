@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -59,6 +60,7 @@ final class WitnessSchedule {
     private final Map<ModelGateway, List<ModelMemory>> snapshots = new HashMap<>();
     private final Map<ModelGateway, Lapse> lapses = new HashMap<>();
     private final List<Fault> faults = new ArrayList<>();
+    private Optional<Hardship> hardship = Optional.empty();
 
     private WitnessSchedule(long seed, Plant plant, Breach breach) {
         this.random = new Random(new SplittableRandom(seed).nextLong());
@@ -82,6 +84,14 @@ final class WitnessSchedule {
         return schedule.world.events;
     }
 
+    /** The same among racks, with slow and failed disks under the witnesses, and with recoveries. */
+    static Map<String, Integer> runInHardship(long seed, Plant plant) {
+        WitnessSchedule schedule = new WitnessSchedule(seed, plant, Breach.NONE);
+        schedule.hardship = Optional.of(new Hardship(schedule.world));
+        schedule.run();
+        return schedule.world.events;
+    }
+
     private void run() {
         awaitService("at first");
         world.lossRate = pick(List.of(0.0, 0.0, 0.03, 0.15));
@@ -100,13 +110,21 @@ final class WitnessSchedule {
         world.lateRate = 0;
         world.writeRate = 0.1;
         Stream.of(Fault.HEAL, Fault.WAKE_GATEWAYS, Fault.WAKE_WORKERS).forEach(this::strike);
+        hardship.ifPresent(Hardship::mendDisks);
+        if (hardship.filter(Hardship::mayLoseAllWorkersAndSomeGateways).isPresent()) {
+            if (!serves()) {
+                new ModelOperator(world).recoverUntil(this::serves);
+            }
+            return;
+        }
         if (!serves() && mayStop()) {
             world.note(world.gateways.getFirst(), "needs the operator");
+            new ModelOperator(world).recoverUntil(this::serves);
             return;
         }
         awaitService("after the faults");
         if (world.gateways.size() > 1) {
-            loseAMinorityAndRestartAnother();
+            hardship.ifPresentOrElse(Hardship::loseTheLeaderBesideSlowDisks, this::loseAMinorityAndRestartAnother);
         }
     }
 
@@ -168,6 +186,7 @@ final class WitnessSchedule {
 
     private void tick() {
         world.tick();
+        hardship.ifPresent(Hardship::tick);
         lapses.entrySet().removeIf(lapse -> hasCaughtUp(lapse.getKey(), lapse.getValue()));
     }
 

@@ -48,6 +48,59 @@ final class WitnessSimulationTest {
                 54, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
     }
 
+    /** These once stayed stopped with two branches. In the second, a candidate knew that its own was committed. */
+    @ParameterizedTest
+    @CsvSource({"57273", "60187"})
+    void twoBranchesNeedNoOperator(long seed) {
+        assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).doesNotContainKey("needs the operator");
+    }
+
+    @Test
+    void racksSlowDisksAndRecoveriesLoseNothingThatARunningGatewayHas() {
+        int count = Seeds.count(200);
+        Map<String, Long> events = Seeds.run(count, seed -> WitnessSchedule.runInHardship(seed, Plant.NONE));
+        if (count >= 200) {
+            assertThat(events).containsKeys("recovered", "lost with its rack");
+        }
+    }
+
+    @Test
+    void aSlowWitnessMustReserveTerms() {
+        assertThatThrownBy(() -> LongStream.range(0, SEARCH_MAX)
+                        .forEach(seed -> WitnessSchedule.runInHardship(seed, Plant.SLOW_WITNESS_RESERVES_NO_TERMS)))
+                .hasMessageContaining("beside slow witnesses");
+    }
+
+    @Test
+    void aRecoveryMustKeepEntriesThatNoGatewayKnowsToBeConfirmed() {
+        LongStream.range(0, 20).forEach(seed -> recoverWhileTheOnlyHolderWasNeverTold(seed, Plant.NONE));
+        assertThatThrownBy(() -> LongStream.range(0, 20)
+                        .forEach(seed ->
+                                recoverWhileTheOnlyHolderWasNeverTold(seed, Plant.RECOVERY_KEEPS_ONLY_KNOWN_COMMITS)))
+                .hasMessageContaining("in the place of the confirmed");
+    }
+
+    /** No search has found this state, so it is written out. Three gateways of five lack changes, and could elect one another. */
+    private static void recoverWhileTheOnlyHolderWasNeverTold(long seed, Plant plant) {
+        ModelWorld world = new ModelWorld(new Random(seed), plant, 5, 3);
+        ModelGateway holder = world.gateways.get(3);
+        world.runUntil(() -> holder.memory.commit > 20);
+        for (ModelGateway gateway : world.gateways) {
+            gateway.side = world.gateways.indexOf(gateway) + 1;
+        }
+        world.runUntil(() -> world.gateways.stream().noneMatch(one -> one.memory.leads));
+        for (ModelGateway gateway : world.gateways) {
+            gateway.side = 0;
+            gateway.memory.commit = 10;
+        }
+        holder.others().forEach(other -> other.memory.log.from(11).clear());
+        world.gateways.getLast().up = false;
+
+        int confirmed = world.confirmed.size();
+        new ModelOperator(world).recover();
+        world.runUntil(() -> world.confirmed.size() > confirmed);
+    }
+
     /** Some take thousands of schedules to show. So each search begins at a seed that does, until the model is changed. */
     @ParameterizedTest
     @CsvSource({

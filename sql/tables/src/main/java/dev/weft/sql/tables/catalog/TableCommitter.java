@@ -48,6 +48,9 @@ public final class TableCommitter {
     /** How long to wait for a majority, which covers an election or a gateway's restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    /** No attempt begins later in an outage, so that the last has failed well within the 40 s that are promised. */
+    private static final Duration OUTAGE_MAX = Duration.ofSeconds(27);
+
     private static final int MERGE_ATTEMPTS = 3;
     private static final Predicate<ManifestEntry> UNFINISHED = entry -> entry.unfinished() > 0;
 
@@ -68,7 +71,7 @@ public final class TableCommitter {
 
     /** Applies a rule exactly once, or fails saying whether it may have been applied. */
     public void apply(Consumer<Transaction.Builder> rule) {
-        apply(Deadline.after(PATIENCE), rule);
+        apply(endOfPatience(), rule);
     }
 
     private void apply(Deadline deadline, Consumer<Transaction.Builder> rule) {
@@ -233,7 +236,7 @@ public final class TableCommitter {
 
     private void commit(SchemaTableName name, Table seen, TreeWriter writer, Edit edit) {
         // Those who queue behind a commit that waits for a majority are waiting for it too.
-        Deadline deadline = Deadline.after(PATIENCE);
+        Deadline deadline = endOfPatience();
         Runnable endTurn = awaitTurn(turns.get(seen.id()), deadline);
         try (PinnedSnapshot pin = patiently(deadline, store::pin)) {
             Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
@@ -250,6 +253,12 @@ public final class TableCommitter {
         } finally {
             endTurn.run();
         }
+    }
+
+    /** A statement that has queued or worked through a part of an outage waits only for the rest. */
+    private Deadline endOfPatience() {
+        Duration outage = catalog.timeWithoutLeader();
+        return Deadline.after(outage.isZero() ? PATIENCE : OUTAGE_MAX.minus(outage));
     }
 
     private static TrinoException conflict(SchemaTableName name) {

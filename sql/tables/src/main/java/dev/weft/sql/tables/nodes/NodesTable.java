@@ -147,7 +147,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 member.gateway() ? membership.gatewaySeats() : null,
                 disk.map(StoreStatus.Node::keptBytes).orElse(null),
                 verdict.standing().name().toLowerCase(Locale.ROOT),
-                away && membership.isAlive(member.id())
+                (away || member.drains()) && membership.isAlive(member.id())
                         ? stopWaitsFor(member, snapshot, status).orElse(null)
                         : null,
                 membership
@@ -161,7 +161,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
         Predicate<String> standsIn =
                 id -> !id.equals(leaver.id()) && isServing.test(id) && !Absence.isAnnounced(snapshot, id);
         Optional<String> catalogWaitsFor = membership.catalogWaitsFor(leaver, isServing);
-        if (catalogWaitsFor.isPresent()) {
+        // What a drain waits for besides is in system.copy_groups.
+        if (catalogWaitsFor.isPresent() || !Absence.isAnnounced(snapshot, leaver.id())) {
             return catalogWaitsFor;
         }
         if (leaver.gateway()

@@ -1,0 +1,189 @@
+package dev.weft.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.cluster.raft.Jury.Juror;
+import dev.weft.cluster.raft.ModelJuror.State;
+import dev.weft.cluster.raft.Witness.Oath;
+import dev.weft.simulation.machine.Seeds;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The product's {@link Jury} and {@link JuryRound} beside a gateway that is resumed again and again. A round takes no time here. */
+final class JurySimulationTest {
+    @Test
+    void theOnlyGatewayNeverAnswersFromItsPastAndServesWithoutAnyTwoWorkers() {
+        assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).run()))
+                .containsKey("answered");
+    }
+
+    @Test
+    void aJurorThatIsStillWritingMustNotCount() {
+        assertThatThrownBy(() -> LongStream.range(0, 5000).forEach(seed -> new Schedule(seed, false).run()))
+                .hasMessageContaining("lacks the confirmed");
+    }
+
+    private static final class Schedule {
+        private static final int TICKS = 300;
+
+        /** The disks of so many workers may fail or be lost. A jury survives no more. */
+        private static final int FRAIL = 2;
+
+        private final Random random;
+        private final boolean awaitsSyncs;
+        private final List<ModelJuror> workers;
+        private final Map<String, Integer> events = new HashMap<>();
+        private List<State> history = new ArrayList<>(List.of(State.EMPTY));
+        private List<State> snapshot = List.of();
+        private State confirmed = State.EMPTY;
+        private boolean doubted;
+        private long changes;
+
+        Schedule(long seed, boolean awaitsSyncs) {
+            this.random = new Random(new SplittableRandom(seed).nextLong());
+            this.awaitsSyncs = awaitsSyncs;
+            workers = IntStream.range(0, 5 + random.nextInt(4))
+                    .mapToObj(number -> new ModelJuror("w" + number))
+                    .toList();
+            workers.forEach(worker -> worker.rack = "r" + random.nextInt(3));
+        }
+
+        Map<String, Integer> run() {
+            for (int tick = 0; tick < TICKS; tick++) {
+                strike(workers.get(random.nextInt(workers.size())), workers.get(random.nextInt(FRAIL)));
+                tick();
+            }
+            for (ModelJuror worker : workers) {
+                worker.restart();
+                worker.diskFails = false;
+            }
+            awaitService();
+            for (int lost = 0; lost < 2; lost++) {
+                workers.get(random.nextInt(workers.size())).up = false;
+            }
+            awaitService();
+            return events;
+        }
+
+        private void strike(ModelJuror any, ModelJuror frail) {
+            switch (random.nextInt(16)) {
+                case 0 -> any.up = false;
+                case 1, 2 -> any.restart();
+                case 3, 4 -> any.syncTicks = random.nextInt(8);
+                case 5 -> frail.diskFails = random.nextBoolean();
+                case 6 -> frail.loseDisk();
+                case 7 -> snapshot = confirmed.jury().equals(Jury.NONE) ? List.of() : List.copyOf(history);
+                case 8 -> resume();
+                default -> {}
+            }
+        }
+
+        private void resume() {
+            if (!snapshot.isEmpty()) {
+                history = new ArrayList<>(snapshot);
+                for (ModelJuror worker : workers) {
+                    worker.restart();
+                    worker.up = random.nextInt(3) > 0;
+                }
+            }
+        }
+
+        private void awaitService() {
+            IntStream.range(0, 100).forEach(_ -> tick());
+            long before = changes;
+            for (int tick = 0; confirmed.change() <= before; tick++) {
+                assertThat(tick).as("the ticks without a confirmed change").isLessThan(TICKS);
+                tick();
+            }
+        }
+
+        private void tick() {
+            workers.forEach(ModelJuror::tick);
+            Jury jury = history.getLast().jury();
+            if (random.nextInt(4) == 0) {
+                commit(jury);
+            }
+            JuryRound round = summon(jury);
+            history.reversed().stream()
+                    .limit(20)
+                    .filter(state -> round.covers(awaitsSyncs ? state.revision() : 0))
+                    .findFirst()
+                    .ifPresent(this::answer);
+            long since = history.reversed().stream()
+                    .takeWhile(state -> state.jury().equals(jury))
+                    .count();
+            if (round.covers(history.size() - since)) {
+                keep(jury);
+            }
+            if (doubted) {
+                recover();
+            }
+        }
+
+        private void keep(Jury jury) {
+            Jury next = jury.next(
+                    workers.stream().map(ModelJuror::member).toList(),
+                    workers.stream()
+                            .filter(ModelNode::runs)
+                            .map(ModelJuror::member)
+                            .toList(),
+                    member -> workers.stream().noneMatch(worker -> worker.diskFails && worker.id.equals(member.id())));
+            if (!next.equals(jury) && summon(next).isAnswered()) {
+                commit(next);
+                events.merge("named a jury", 1, Integer::sum);
+            }
+        }
+
+        private void commit(Jury jury) {
+            history.add(new State(history.size(), ++changes, jury));
+        }
+
+        /** An objection stops the gateway only after the round, as if it had come last. */
+        private JuryRound summon(Jury jury) {
+            Map<Juror, Oath> oaths = new HashMap<>();
+            for (ModelJuror worker : workers) {
+                for (Juror juror : jury.all()) {
+                    if (worker.up && worker.address.equals(juror.address())) {
+                        if (holds(worker.seen)) {
+                            oaths.put(juror, worker.swearTo(history.getLast()));
+                        } else {
+                            doubted = true;
+                        }
+                    }
+                }
+            }
+            return new JuryRound(jury, oaths);
+        }
+
+        private boolean holds(State state) {
+            return state.revision() < history.size()
+                    && history.get(state.revision()).change() == state.change();
+        }
+
+        private void answer(State state) {
+            if (!holds(confirmed)) {
+                throw new AssertionError("An answer lacks the confirmed change " + confirmed.change());
+            }
+            confirmed = history.get(Math.max(confirmed.revision(), state.revision()));
+            events.merge("answered", 1, Integer::sum);
+        }
+
+        /** In a new lineage, nothing counts that the workers have seen. */
+        private void recover() {
+            workers.forEach(ModelJuror::loseDisk);
+            history = new ArrayList<>(List.of(State.EMPTY));
+            snapshot = List.of();
+            confirmed = State.EMPTY;
+            doubted = false;
+            events.merge("recovered", 1, Integer::sum);
+        }
+    }
+}
