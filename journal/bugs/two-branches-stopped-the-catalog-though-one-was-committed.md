@@ -11,6 +11,6 @@
 
 **Cause.** The vote of a gateway on the other branch counted only if most witnesses had overruled it. These had seen an entry that no gateway still had.
 
-**Fix.** It also counts if the candidate's branch is committed as far. Where nobody knows which branch was confirmed, the catalog still stops, and [a recovery](recovery-can-take-an-unconfirmed-branch.md) is needed.
+**Fix.** It also counts if the candidate's branch is committed as far. The next 70,000 then showed seed 7983, in which a few witnesses had merely seen more than the rest. So one witness is now enough, if all answer and none has seen another branch. Where nobody knows which branch was confirmed, the catalog still stops, and [a recovery](recovery-can-take-an-unconfirmed-branch.md) is needed.
 
 **Cost.** None.

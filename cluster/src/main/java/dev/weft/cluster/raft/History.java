@@ -30,6 +30,11 @@ interface History {
         return lastEntry().position().reaches(theirs.position()) && !covers(theirs);
     }
 
+    /** Whether Raft would prefer this log although it lacks the entry. A leader of a still later term may have confirmed that. */
+    default boolean wouldReplace(EntryId theirs) {
+        return lastEntry().position().reaches(theirs.position()) && !holds(theirs);
+    }
+
     default boolean hasTwinOf(EntryId theirs) {
         return entryAt(theirs.index()).filter(theirs::isTwinOf).isPresent();
     }

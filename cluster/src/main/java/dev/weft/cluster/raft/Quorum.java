@@ -50,13 +50,17 @@ record Quorum(Voters voters, List<Panel> panels) {
 
     /**
      * Whether a vote counts, given where the voter's log ends. A voter on another branch counts only if the candidate's is
-     * committed as far, or most witnesses have seen it go as far, since the voter's own was then never confirmed.
+     * committed as far, or most witnesses have seen it go as far, since the voter's own was then never confirmed. One such
+     * witness is enough if all answer, and none has seen anything else.
      */
     boolean counts(History candidate, long committed, EntryId voterLast, Map<Seat, Witnessed> heard) {
         Set<Seat> overruling = Maps.filterValues(
                         heard, one -> one.vouchesUpTo(voterLast.term(), candidate) >= voterLast.index())
                 .keySet();
+        boolean unopposed = heard.keySet().containsAll(seats())
+                && heard.values().stream().allMatch(one -> candidate.covers(one.last()));
         return candidate.covers(voterLast)
+                || (unopposed && !overruling.isEmpty())
                 || voterLast.index() <= committed
                 || panels.stream().allMatch(panel -> panel.hasMajority(overruling::contains));
     }

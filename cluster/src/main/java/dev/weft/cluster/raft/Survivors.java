@@ -78,7 +78,7 @@ public record Survivors(
                 .toList();
         for (Account one : contenders) {
             String parted = HoldUp.names(contenders.stream()
-                    .filter(other -> other.tail.forksFrom(one.tail.lastEntry()))
+                    .filter(other -> other.tail.wouldReplace(one.tail.lastEntry()))
                     .map(Account::gateway));
             if (!parted.isEmpty()) {
                 throw new ClusterException(

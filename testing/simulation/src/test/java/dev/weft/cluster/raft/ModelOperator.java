@@ -74,8 +74,8 @@ final class ModelOperator {
     }
 
     private static boolean haveParted(ModelGateway one, ModelGateway other) {
-        return one.memory.log.forksFrom(other.memory.log.lastEntry())
-                || other.memory.log.forksFrom(one.memory.log.lastEntry());
+        return one.memory.log.wouldReplace(other.memory.log.lastEntry())
+                || other.memory.log.wouldReplace(one.memory.log.lastEntry());
     }
 
     private int confirmedAt(ModelGateway gateway) {

@@ -48,9 +48,9 @@ final class WitnessSimulationTest {
                 54, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
     }
 
-    /** These once stayed stopped with two branches. In the second, a candidate knew that its own was committed. */
+    /** These once stayed stopped. A few witnesses had seen more than the rest, or a candidate knew that its branch was committed. */
     @ParameterizedTest
-    @CsvSource({"57273", "60187"})
+    @CsvSource({"7983", "57273", "60187"})
     void twoBranchesNeedNoOperator(long seed) {
         assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).doesNotContainKey("needs the operator");
     }
@@ -62,6 +62,13 @@ final class WitnessSimulationTest {
         if (count >= 200) {
             assertThat(events).containsKeys("recovered", "lost with its rack");
         }
+    }
+
+    /** A lost leader had confirmed the older of two tails. */
+    @Test
+    void aRecoveryDoesNotTrustATailForItsLaterTerm() {
+        assertThat(WitnessSchedule.runInHardship(42615, Plant.NONE))
+                .containsKey("needs the operator's choice of a branch");
     }
 
     @Test
