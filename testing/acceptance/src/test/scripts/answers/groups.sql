@@ -72,3 +72,19 @@ SELECT * FROM (SELECT score FROM scores ORDER BY score LIMIT 3) ORDER BY score D
 > 3
 > 2
 > 1
+
+-- Any expression may stand beside an aggregate, if its operands are the same throughout a group.
+SELECT current_catalog AS here, current_user || current_schema || current_path IS NOT NULL AS named, count(*) AS n FROM (VALUES 1, 2);
+> here | named | n
+> weft | true | 2
+SELECT OVERLAY(s PLACING max(r) FROM 2) AS laid, (s || max(r)).length() AS letters, varchar::chr(64 + count(*)) AS letter, UNIQUE (SELECT 1) AS once
+FROM (VALUES ('abc', 'x'), ('abc', 'y')) t(s, r) GROUP BY s;
+> laid | letters | letter | once
+> ayc | 4 | B | true
+SELECT j.a[*] AS list, count(*) AS n FROM (VALUES JSON '{"a": [1]}') t(j) GROUP BY j;
+> list | n
+> [1] | 1
+SELECT OVERLAY(s PLACING r FROM 2) FROM (VALUES ('abc', 'x')) t(s, r) GROUP BY s;
+> ERROR: line 1:8: 'OVERLAY(s PLACING r FROM 2)' must be an aggregate expression or appear in GROUP BY clause
+SELECT varchar::chr(n), count(*) FROM (VALUES 65) t(n);
+> ERROR: line 1:8: 'varchar::chr(n)' must be an aggregate expression or appear in GROUP BY clause

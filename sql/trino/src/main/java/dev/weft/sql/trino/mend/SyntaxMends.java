@@ -17,6 +17,8 @@ import io.trino.sql.jsonpath.tree.PathNode;
 import io.trino.sql.planner.ScopeAware;
 import io.trino.sql.tree.AnchorPattern;
 import io.trino.sql.tree.ArrayWildcardSubscript;
+import io.trino.sql.tree.AstVisitor;
+import io.trino.sql.tree.CallArgument;
 import io.trino.sql.tree.Corresponding;
 import io.trino.sql.tree.CreateView;
 import io.trino.sql.tree.DefaultTraversalVisitor;
@@ -128,6 +130,19 @@ public final class SyntaxMends {
                         .getRelationId()
                         .equals(PrivateField.<Scope>read(groups, "sourceScope").getRelationId())
                 || PrivateField.<Set<FieldId>>read(groups, "groupingFields").contains(json.get());
+    }
+
+    @Fault(
+            is =
+                    "`current_user` and its like, `OVERLAY`, `UNIQUE`, `j.list[*]` and calls of methods get an internal error beside an aggregate",
+            cure = "Their operands are checked, as a function's are",
+            test = "groups")
+    @Mend("sql/analyzer/AggregationAnalyzer$Visitor.visitExpression")
+    public static Boolean hasTheSameOperandsThroughoutAGroup(
+            MethodHandle original, Object visitor, Expression expression, Void context) {
+        return expression.getChildren().stream()
+                .map(child -> child instanceof CallArgument argument ? argument.getValue() : child)
+                .allMatch(operand -> (Boolean) ((AstVisitor<?, ?>) visitor).process(operand));
     }
 
     /** What tells nodes of one kind apart although neither Trino's comparison nor a list of their children shows it. */
