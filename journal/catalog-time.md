@@ -37,4 +37,4 @@ A version that is dated before an earlier one may have been committed at any tim
 
 ## What is left
 
-Two gateways that disagree, and have never heard a third, go by the leader's clock. A lone gateway's dates are as wrong as its clock. `now()` is the clock of the statement's gateway, and a model's `committed_at` that of the gateway that commits. Jobs' time limits and schedules go by the median.
+Two gateways that disagree, and have never heard a third, go by the leader's clock. A lone gateway's dates are as wrong as its clock. `now()` is the clock of the statement's gateway, and a model's `committed_at` that of the gateway that commits. Jobs' time limits, their schedules and `now()` in their sources go by the median.

@@ -79,6 +79,25 @@ final class WrongClockTest {
 
     @Test
     @Order(2)
+    void itsJobsReadTheRowsOfTheOthersDate() {
+        try (Sql right = cluster.connect(0);
+                Sql wrong = cluster.connect(2)) {
+            right.execute("""
+                    CREATE TABLE dated AS SELECT now() - INTERVAL '12' HOUR * n seen, sin(n) x, sin(n) > 0 y
+                    FROM UNNEST(sequence(1, 300)) t(n)""");
+
+            wrong.execute("CREATE MODEL past WITH (label = 'y') AS SELECT x, y FROM dated WHERE seen < now()");
+            wrong.run("TRAIN MODEL past TO VERSION 2");
+
+            assertThat(right.longValue("SELECT rows_fitted FROM system.models WHERE model = 'past'"))
+                    .isEqualTo(300);
+            assertThat(wrong.longValue("SELECT source_rows FROM system.jobs WHERE model = 'past'"))
+                    .isEqualTo(300);
+        }
+    }
+
+    @Test
+    @Order(3)
     void itJoinsEvenBeforeTheCertificatesFirstDay() {
         restartWithClockAt("@2010-06-01 00:00:00");
         try (Sql wrong = cluster.connect(2)) {
@@ -87,7 +106,7 @@ final class WrongClockTest {
     }
 
     @Test
-    @Order(3)
+    @Order(4)
     void itsStatementsThenStillRunOnTheOtherNodes() {
         try (Sql wrong = cluster.connect(2)) {
             assertThatCode(() -> {

@@ -31,7 +31,7 @@ public final class FeedExtension implements Extension {
     private final List<TableFunction<?>> functions;
 
     public FeedExtension(ClusterNode node, Store store, Access access, Scorers scorers, Path nodeDirectory) {
-        database = new SourceDatabase(store);
+        database = new SourceDatabase(store, node.catalog()::now);
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
         validator = new ClusterValidator(node, store, scorers, database);
         predictionCheck = new PredictionCheck(node, store, scorers, database);

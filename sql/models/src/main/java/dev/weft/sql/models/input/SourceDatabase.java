@@ -13,6 +13,7 @@ import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +24,11 @@ final class SourceDatabase implements SourceEngine {
     private final SourceQueries queries;
     private final SourceScans scans;
     private final SourceVocabulary vocabulary;
+    private final InstantSource catalogTime;
 
-    SourceDatabase(Store store) {
+    /** @param catalogTime a source's {@code now()}, which must not depend on the gateway that happens to start a job */
+    SourceDatabase(Store store, InstantSource catalogTime) {
+        this.catalogTime = catalogTime;
         this.store = store;
         queries = new SourceQueries(store);
         scans = new SourceScans(queries);
@@ -45,7 +49,7 @@ final class SourceDatabase implements SourceEngine {
 
     @Override
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
-        return SourceFreezer.freeze(queries, query, snapshot);
+        return SourceFreezer.freeze(queries, query, snapshot, catalogTime.instant());
     }
 
     @Override

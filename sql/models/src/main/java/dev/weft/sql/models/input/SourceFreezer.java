@@ -22,9 +22,9 @@ final class SourceFreezer {
 
     private SourceFreezer() {}
 
-    static FrozenQuery freeze(SourceQueries queries, SourceQuery query, Snapshot snapshot) {
+    static FrozenQuery freeze(SourceQueries queries, SourceQuery query, Snapshot snapshot, Instant time) {
         // A table that is read as of some time is pinned under that time, which must be the one that is recorded.
-        Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        Instant now = time.truncatedTo(ChronoUnit.MILLIS);
         InternalQueries.Description description = queries.describe(query, snapshot, now);
         InnerReads.noteForCommand(
                 description.uses().stream().map(use -> use.name().toString()).toList());

@@ -16,6 +16,7 @@ import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.statistics.DoubleRange;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,7 @@ final class SourceDatabaseTest {
     }
 
     private static SourceDatabase over(InvocationHandler engine) {
-        var database = new SourceDatabase(null);
+        var database = new SourceDatabase(null, InstantSource.system());
         database.connect((InternalQueries) Proxy.newProxyInstance(
                 InternalQueries.class.getClassLoader(), new Class<?>[] {InternalQueries.class}, engine));
         return database;
