@@ -8,6 +8,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.FileRef;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Searches;
@@ -79,6 +80,20 @@ final class SearchEndingTest {
 
         assertThatTheTrialIsKeptAndUndone("0.5");
         assertThat(staged.copiesOf(staged.latest())).hasSize(2);
+    }
+
+    @Test
+    @KnownBug(value = "stop-during-an-outage-loses-a-search", failsWith = "the error of the stopped search")
+    void aStopDuringAnOutageDoesNotFailTheSearch() throws Exception {
+        staged.train(0.4f);
+        staged.search(UNTIMED, 0.3f);
+        staged.nodes.stream().skip(1).forEach(ClusterNode::close);
+        staged.stop();
+        staged.drive(1000);
+
+        assertThat(staged.awaitEnd().error())
+                .as("the error of the stopped search")
+                .isEmpty();
     }
 
     @Test
