@@ -104,6 +104,19 @@ final class AttachedCatalogsTest {
     }
 
     @Test
+    void joinsOnAFieldByWhichATableIsBucketed() {
+        sql.execute("""
+                CREATE TABLE iceberg_disk.main.bucketed WITH (partitioning = ARRAY['bucket("r.b", 4)'])
+                AS SELECT CAST(ROW(0, id) AS row(a bigint, b bigint)) r FROM (VALUES 0, 1, 2) t (id)""");
+
+        assertThat(
+                        sql.rows(
+                                "SELECT count(*), count(r.b + orderkey) FROM iceberg_disk.main.bucketed FULL JOIN orders ON r.b = orderkey"))
+                .containsExactly(List.of(15_001L, 2L));
+        sql.execute("DROP TABLE iceberg_disk.main.bucketed");
+    }
+
+    @Test
     void readsPartitionedFoldersOfAnotherWriter() throws SQLException {
         duckDb("""
                 COPY (SELECT range AS id, ['O/RD', 'ATL', NULL][range %% 3 + 1] AS Origin, 2020 + range %% 2 AS year FROM range(600))

@@ -53,6 +53,14 @@ final class IcebergFiltersTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"ORC, 0x10FFFF", "ORC, 0xD7FF", "PARQUET, 0x10FFFF"})
+    void aTextThatHasNoShortBoundHidesNoRow(String format, int character) {
+        String text = "rpad('', 40, chr(%d))".formatted(character);
+
+        checkReads(create(format, null, "varchar", List.of("''", "'a'", text)), "c = 'a'", "c = " + text);
+    }
+
+    @ParameterizedTest
     @CsvSource({"PARQUET, month(c)", "ORC, c", "AVRO, year(c)"})
     void aRangeLeavesThePartitionOfNull(String format, String partition) {
         String table = create(format, partition, "date", List.of("'2020-01-05'", "'2026-01-05'", "NULL"));

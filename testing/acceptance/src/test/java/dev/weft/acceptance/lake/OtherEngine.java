@@ -67,19 +67,24 @@ final class OtherEngine implements AutoCloseable {
 
     /** Gives a name to a version on S3, in place of any table that has it. */
     void register(String table, String version) throws IOException, InterruptedException {
-        String tables = endpoint() + "/v1/namespaces/main/";
         http.send(
-                HttpRequest.newBuilder(URI.create(tables + "tables/" + table))
-                        .DELETE()
-                        .build(),
+                HttpRequest.newBuilder(inNamespace("tables/" + table)).DELETE().build(),
                 HttpResponse.BodyHandlers.discarding());
-        String request = "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(table, version);
+        post("register", "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(table, version));
+    }
+
+    /** Sends the service a request, at a path below its namespace. */
+    void post(String path, String request) throws IOException, InterruptedException {
         HttpResponse<String> answer = http.send(
-                HttpRequest.newBuilder(URI.create(tables + "register"))
+                HttpRequest.newBuilder(inNamespace(path))
                         .POST(HttpRequest.BodyPublishers.ofString(request))
                         .build(),
                 HttpResponse.BodyHandlers.ofString());
         assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+    }
+
+    private URI inNamespace(String path) {
+        return URI.create(endpoint() + "/v1/namespaces/main/" + path);
     }
 
     @Override

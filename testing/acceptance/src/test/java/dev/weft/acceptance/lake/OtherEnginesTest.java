@@ -3,6 +3,7 @@ package dev.weft.acceptance.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -83,5 +84,29 @@ final class OtherEnginesTest {
                 .containsExactly("[1500-01-01, 1400-01-01T00:00:00.001700]");
         assertThatThrownBy(() -> lake.on(table, "INSERT INTO # (t) VALUES TIMESTAMP '1960-01-01 00:00:00.000700'"))
                 .hasMessageContaining("ORC cannot hold");
+    }
+
+    @Test
+    void bothReadTheDefaultsOfDecimals() throws IOException {
+        String table = "served.main.defaulted";
+        lake.on(
+                table,
+                "CREATE TABLE # WITH (format_version = 3) AS SELECT 1 id",
+                "ALTER TABLE # ADD COLUMN price decimal(5, 2) DEFAULT 1.5",
+                "ALTER TABLE # ADD COLUMN rate decimal(9, 8) DEFAULT 0",
+                "INSERT INTO # (id) VALUES 2");
+
+        assertThat(lake.ids(table + " WHERE price = 1.5 AND rate = 0")).containsExactly(1, 2);
+        assertThat(lake.engine().tell("print defaulted price rate")).containsExactly("[1.50, 0E-8]", "[1.50, 0E-8]");
+    }
+
+    @Test
+    @KnownBug(value = "avro-column-named-row-id-cannot-be-read", failsWith = "multiple fields for name _row_id")
+    void bothReadAColumnOfAvroThatIsNamedAsIcebergsOwn() throws IOException {
+        lake.on("served.main.numbered", "CREATE TABLE # WITH (format = 'AVRO') AS SELECT 7 _row_id");
+
+        assertThat(lake.engine().tell("print numbered _row_id")).containsExactly("[7]");
+        assertThat(lake.sql().column("SELECT _row_id FROM served.main.numbered"))
+                .containsExactly(7);
     }
 }

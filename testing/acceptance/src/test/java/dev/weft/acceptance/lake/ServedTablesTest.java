@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another client of Iceberg's reference REST catalog acts before or during one of Weft's statements, and loses nothing by it. */
@@ -112,6 +113,40 @@ final class ServedTablesTest {
         assertThat(lake.sql().execute("DELETE FROM %s WHERE id = 1".formatted(table)))
                 .isOne();
         assertThat(lake.ids(table)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"parquet, 2", "orc, 2", "avro, 2", "parquet, 3"})
+    void itsCountIgnoresDeletionsThatNoLongerApply(String format, int version) {
+        String table = "served.main.recounted_" + format + version;
+        lake.on(
+                table,
+                "CREATE TABLE # WITH (partitioning = ARRAY['p'], format = '%s') AS SELECT id, id %% 3 p FROM UNNEST(sequence(1, 30)) t (id)"
+                        .formatted(format),
+                "DELETE FROM # WHERE id <= 21",
+                "ALTER TABLE # SET PROPERTIES format_version = " + version,
+                "DELETE FROM # WHERE id <= 24",
+                "ALTER TABLE # EXECUTE optimize WHERE p > 0 AND \"$file_modified_time\" > TIMESTAMP '2000-01-01 00:00:00 UTC'");
+
+        for (int partition = 0; partition < 3; partition++) {
+            assertThat(lake.sql().execute("DELETE FROM %s WHERE p = %d".formatted(table, partition)))
+                    .isEqualTo(2);
+        }
+        assertThat(lake.ids(table)).isEmpty();
+    }
+
+    @Test
+    void aPartitionWithDeletedRowsStillGoesByWholeFiles() {
+        String table = "served.main.thinned";
+        lake.on(
+                table,
+                "CREATE TABLE # WITH (partitioning = ARRAY['p']) AS SELECT id, 0 p FROM (VALUES 1, 2, 3) t (id)",
+                "DELETE FROM # WHERE id = 1");
+
+        assertThat(lake.sql().execute("DELETE FROM %s WHERE p = 0".formatted(table)))
+                .isEqualTo(2);
+        assertThat(lake.sql().column("SELECT file_path FROM " + SharedLake.part(table, "files")))
+                .isEmpty();
     }
 
     @Test

@@ -4,29 +4,25 @@ import com.google.common.collect.Sets;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirementParser;
-import org.apache.iceberg.util.PropertyUtil;
+import org.apache.iceberg.metrics.MetricsReporter;
 
-/** Ties a commit to the version that it was decided on, and its result to its own snapshot. The engine's agent finds this class by its name. */
+/** Ties a commit to the version that it was decided on. The engine's agent finds this class by its name. */
 public final class CommitMends {
-    /** Holds the snapshot that a deletion of whole files has last made. */
-    private static final ScopedValue<AtomicReference<Snapshot>> MADE = ScopedValue.newInstance();
-
     private CommitMends() {}
 
     /** Every other catalog refuses a commit unless the whole table is as it was. A REST catalog checks only what it is told to. */
@@ -74,31 +70,23 @@ public final class CommitMends {
         return !next.idToName().keySet().containsAll(base.schema().idToName().keySet());
     }
 
+    /** What has been committed since the analysis then overtakes the write like any later change, in {@link SchemaMends#catchUp}. */
     @Fault(
             is =
-                    "A `DELETE` of whole files reports the count of the table's latest snapshot, which may be another statement's",
-            cure = "It reports that of its own",
-            test = "`ServedTablesTest`")
-    @Mend("plugin/iceberg/IcebergMetadata.executeDelete")
-    public static OptionalLong delete(MethodHandle original, Object metadata, Object session, Object table)
-            throws Throwable {
-        var made = new AtomicReference<Snapshot>();
-        ScopedValue.where(MADE, made).call(() -> original.invoke(metadata, session, table));
-        Map<String, String> summary = Objects.requireNonNull(made.get()).summary();
-        long inFiles = PropertyUtil.propertyAsLong(summary, SnapshotSummary.DELETED_RECORDS_PROP, 0);
-        return OptionalLong.of(
-                inFiles == 0
-                        ? 0
-                        : inFiles - PropertyUtil.propertyAsLong(summary, SnapshotSummary.REMOVED_POS_DELETES_PROP, 0));
-    }
-
-    @Fault.SameAs("CommitMends.delete")
-    @Mend("/org/apache/iceberg/SnapshotProducer.apply")
-    public static Snapshot makeSnapshot(MethodHandle original, Object change) throws Throwable {
-        var snapshot = (Snapshot) original.invoke(change);
-        if (MADE.isBound()) {
-            MADE.get().set(snapshot);
-        }
-        return snapshot;
+                    "A write is planned on one version of its table, and begun on the latest. After an `ALTER` in between, it stores values in other columns",
+            cure = "It begins on the version that it was planned on",
+            test = "`OvertakenPlansTest`")
+    @Mend("/org/apache/iceberg/BaseTable.newTransaction")
+    public static Object begin(MethodHandle original, BaseTable table) throws ReflectiveOperationException {
+        Class<?> kinds = Class.forName(BaseTransaction.class.getName() + "$TransactionType");
+        Constructor<BaseTransaction> transaction = BaseTransaction.class.getDeclaredConstructor(
+                String.class, TableOperations.class, kinds, TableMetadata.class, MetricsReporter.class);
+        transaction.setAccessible(true);
+        return transaction.newInstance(
+                table.name(),
+                table.operations(),
+                PrivateFields.read(kinds, kinds, "SIMPLE"),
+                table.operations().current(),
+                table.reporter());
     }
 }

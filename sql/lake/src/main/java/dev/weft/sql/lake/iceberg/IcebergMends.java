@@ -14,19 +14,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
-import dev.weft.sql.spi.Overlay;
+import io.airlift.slice.InvalidCodePointException;
+import io.airlift.slice.Slice;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
-import io.trino.plugin.iceberg.IcebergMetadata;
-import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.PartitionData;
 import io.trino.plugin.iceberg.PartitionTransforms.ColumnTransform;
 import io.trino.plugin.iceberg.TypeConverter;
 import io.trino.plugin.iceberg.delete.DeleteFile;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
-import io.trino.spi.connector.ConnectorSession;
-import io.trino.spi.connector.ConnectorTableHandle;
-import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.TupleDomain;
@@ -37,12 +33,10 @@ import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.lang.invoke.MethodHandle;
-import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,15 +44,13 @@ import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Bound;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /** Cures for the wrong answers of Trino's Iceberg connector. The engine's agent finds this class by its name. */
 public final class IcebergMends {
@@ -231,6 +223,22 @@ public final class IcebergMends {
         return term.ref().name().contains(".") || (Boolean) original.invoke(file, term);
     }
 
+    /** Trino shortens a long maximum and raises its last character, which may have no successor. */
+    @Fault(
+            is =
+                    "A long text of the last character of Unicode gives a file of ORC an empty maximum, and filters skip its rows",
+            cure = "Such a file has no maximum",
+            test = "`IcebergFiltersTest`")
+    @Mend("orc/metadata/statistics/StringStatisticsBuilder$StringCompactor.truncateMax")
+    public static @Nullable Slice greatestText(MethodHandle original, Slice text, int bytes) throws Throwable {
+        try {
+            var bound = (Slice) original.invoke(text, bytes);
+            return bound.compareTo(text) < 0 ? null : bound;
+        } catch (InvalidCodePointException _) {
+            return null;
+        }
+    }
+
     /** Trino numbers the rows of each part of an Avro file from zero, and deletes rows by those numbers. So it reads such a file whole. */
     @Fault(
             is = "Trino numbers the rows of each part of an Avro file from zero, and so deletes other rows",
@@ -263,28 +271,6 @@ public final class IcebergMends {
         return original.invoke(reader, schema, deletions);
     }
 
-    /** Trino counts the rows of whole files that it deletes, and takes each key of an equality delete for one row fewer. */
-    @Fault(
-            is = "A `DELETE` of whole files miscounts beside equality deletes",
-            cure = "Such a table's rows are deleted one by one",
-            test = "`IcebergFiltersTest`")
-    @Mend("plugin/iceberg/IcebergMetadata.applyDelete")
-    public static Object deleteWholeFiles(
-            MethodHandle original, IcebergMetadata metadata, ConnectorSession session, ConnectorTableHandle handle)
-            throws Throwable {
-        var scan = (IcebergTableHandle) handle;
-        Method load = IcebergMetadata.class.getDeclaredMethod(
-                "getIcebergTable", ConnectorSession.class, SchemaTableName.class);
-        load.setAccessible(true);
-        var table = (Table) Overlay.call(metadata, load, new Object[] {session, scan.getSchemaTableName()});
-        boolean hasKeys = Optional.ofNullable(table.currentSnapshot())
-                .map(Snapshot::summary)
-                .map(summary -> summary.get(SnapshotSummary.TOTAL_EQ_DELETES_PROP))
-                .filter(count -> !count.equals("0"))
-                .isPresent();
-        return hasKeys ? Optional.empty() : original.invoke(metadata, session, handle);
-    }
-
     /** Trino finds a column in a file by its number, but then reads it by its name in lower case. */
     @Fault(
             is = "Of two columns of a Parquet file whose names differ only in case, one shows the other's values",
@@ -293,7 +279,7 @@ public final class IcebergMends {
     @Mend("plugin/iceberg/IcebergPageSourceProvider.createParquetIdToFieldMapping")
     public static Object fieldsOfFile(MethodHandle original, MessageType file) throws Throwable {
         checkNamesDiffer(file);
-        return original.invoke(file);
+        return DefaultMends.requireNeeded((Map<?, ?>) original.invoke(file));
     }
 
     private static void checkNamesDiffer(GroupType group) {

@@ -79,7 +79,10 @@ public final class MendingAgent implements ClassFileTransformer {
 
     private static final List<String> LAKE_CLASSES = List.of(
             "CommitMends",
+            "CountMends",
+            "DefaultMends",
             "ExpiryMends",
+            "FieldMends",
             "IcebergMends",
             "NamingMends",
             "OrcMends",
