@@ -8,6 +8,7 @@ import com.google.common.base.Strings;
 import dev.weft.sql.io.load.text.CsvFields;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -102,8 +103,16 @@ public enum OutputFormat {
         if (value == null) {
             return "";
         }
-        String text = value instanceof List<?> ? MAPPER.valueToTree(value).toString() : ClientValues.text(value);
+        String text = value instanceof List<?> ? json(value) : ClientValues.text(value);
         return CsvFields.needsQuotes(text) ? CsvFields.quoted(text) : text;
+    }
+
+    private static String json(Object value) {
+        try {
+            return MAPPER.writeValueAsString(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void printJson(List<String> names, List<Object> row, PrintWriter out) throws IOException {

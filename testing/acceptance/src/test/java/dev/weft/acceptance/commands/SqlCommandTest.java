@@ -45,6 +45,13 @@ final class SqlCommandTest {
     }
 
     @Test
+    void decimalsInAnArrayKeepTheirDigitsInCsv() {
+        assertThat(cluster.weft("sql", "--format=csv", "-e", "SELECT ARRAY[100.00] AS a")
+                        .out())
+                .isEqualTo("a\n[100.00]\n");
+    }
+
+    @Test
     void printsAMatrixAsItsShapeAndAFewValues() {
         assertThat(cluster.weft("sql", "-e", "SELECT to_matrix(ARRAY[ARRAY[REAL '1', 2, 3], ARRAY[4, 5, 6]])")
                         .out())
