@@ -11,6 +11,6 @@
 
 **Cause.** Trino cuts both timestamps to milliseconds, and then counts.
 
-**Fix.** The later end moves back by a millisecond if its finer part is the smaller. The `TRANSFORM` of a version from before format 4 still cuts first, so that it predicts what it did.
+**Fix.** The later end moves back by a millisecond if its finer part is the smaller. The `TRANSFORM` of a version from before format 4 still cuts first, so that it predicts what it did. That was tried on a cluster that was upgraded from 377fade0; `UpgradeTest`'s files have no such model.
 
 **Cost.** A difference of precise timestamps may be one unit less than in Trino.

@@ -11,6 +11,6 @@
 
 **Cause.** A shared answer lapses when something that it has read in the catalog changes, but retention went by a clock.
 
-**Fix.** None of its own. Retention has since come to go by `Ages`, which is a record of the catalog, so reading it counts as any other read does.
+**Fix.** None of its own. Retention has since come to go by `Ages`, which is a record of the catalog, so reading it counts as any other read does. On a cluster with a retention of ten seconds, the repeated statement and an unshared one were first refused in the same round.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 - **Reproduction:** none
 - **Test:** the script `answers/moments.sql`, `ExactSumTest.aDeviationSurvivesSquaresThatNoDoubleHolds`
 
-**How it showed.** `stddev` of 1e200 and 1e200 was NaN over a table, and 0 over `VALUES`. A column that was always 0.1 could get a deviation, a skewness, a correlation and a slope, all from rounding.
+**How it showed.** `stddev` of 1e200 and 1e200 was NaN over a table, and 0 over `VALUES`. A column that was always 0.1 had a skewness of 0.66 and a correlation of -0.54 with another, all from rounding.
 
 **Cause.** Trino merges two parts by the distance of their means. It takes an empty part's mean for zero, and rounds a mean that should not move. The exact version, in `Moments`, summed squares that were doubles.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Indivisible;
+import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedList;
@@ -90,17 +91,17 @@ final class FullHeapExitTest {
         }
     }
 
-    /** Takes four more arrays once the heap counts as full, as threads do that were past their check by then. */
+    /** Takes so many more arrays once the heap counts as full, as threads do that were past their check by then. */
     static final class Belated {
         private static final List<byte[]> KEPT = new ArrayList<>(1000);
 
         static void main(String[] arguments) {
             Heap.keepSpareRegions();
-            int bytes = Integer.parseInt(arguments[0]);
+            int bytes = 2_900_000;
             while (!Heap.isFull()) {
                 KEPT.add(new byte[bytes]);
             }
-            for (int array = 0; array < 4; array++) {
+            for (int array = 0; array < Integer.parseInt(arguments[0]); array++) {
                 KEPT.add(new byte[bytes]);
             }
             Runtime.getRuntime().halt(0);
@@ -170,7 +171,15 @@ final class FullHeapExitTest {
 
     @Test
     void itThenStillHasRoomForWhatOtherThreadsHaveBegun() throws Exception {
-        assertThat(run(Belated.class, "G1", "2900000", "512m").status()).isZero();
+        assertThat(run(Belated.class, "G1", "4", "512m").status()).isZero();
+    }
+
+    @Test
+    @KnownBug(value = "many-threads-use-up-the-spare-regions", failsWith = "the status beside many threads")
+    void soItHasOnANodeOfManyThreads() throws Exception {
+        assertThat(run(Belated.class, "G1", "32", "512m").status())
+                .as("the status beside many threads")
+                .isZero();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -244,6 +245,23 @@ final class UsedTwiceTest {
         assertThatThrownBy(() -> sql.rows(
                         "SELECT (WITH t AS (SELECT k + random() AS r) SELECT a.r - b.r FROM t a, t b) FROM lines"))
                 .hasMessageContaining("it would have two results");
+    }
+
+    @Test
+    @KnownBug(value = "step-that-reads-its-rows-twice-is-planned-for-minutes", failsWith = "the joins of one more step")
+    void aStepThatReadsItsRowsTwiceDoesNotDoubleThePlan() {
+        assertThat(joinsOfSteps(3)).as("the joins of one more step").isLessThanOrEqualTo(2 * joinsOfSteps(2));
+    }
+
+    private static long joinsOfSteps(int steps) {
+        return plan("""
+                WITH SESSION max_recursion_depth = %d
+                WITH RECURSIVE r(n) AS (SELECT k FROM lines UNION ALL
+                  SELECT n + 1 FROM (WITH w AS (TABLE r) SELECT a.n FROM w a JOIN w b ON a.n = b.n) WHERE n < 3)
+                TABLE r""".formatted(steps))
+                .lines()
+                .filter(line -> line.contains("Join["))
+                .count();
     }
 
     private static String plan(String statement) {
