@@ -11,6 +11,6 @@
 
 **Cause.** A view's text keeps its star, and the engine wants as many columns as were stored.
 
-**Fix.** `ViewMends` then selects the stored columns by name, as the script `answers/views.sql` shows. Nothing stored changes. A view stays stale if new columns could change its rows, as with `DISTINCT *` or `UNION`.
+**Fix.** `ViewMends` then selects the stored columns by name, as the script `answers/views.sql` shows. Nothing stored changes. Views whose rows a new column could change, as with `DISTINCT *` or `UNION`, needed [another fix](some-views-of-a-star-go-stale.md).
 
 **Cost.** Such a view is analysed twice, and its own `ORDER BY` counts only with a `LIMIT`.

@@ -1,4 +1,4 @@
--- A new column shifts the places by which a query groups or unites. Such a view fails, and never gives other rows.
+-- A new column would shift the places by which a query groups or unites. Such a view never gives other rows.
 CREATE TABLE shifting AS SELECT * FROM (VALUES 1, 1) x(a);
 > changed: 2
 CREATE VIEW grouped AS SELECT *, a + 1 AS b, count(*) AS n FROM shifting GROUP BY 1, 2;
@@ -7,9 +7,14 @@ CREATE VIEW aligned AS SELECT *, 1 AS z FROM shifting UNION ALL SELECT *, 2 FROM
 CREATE VIEW filtered AS SELECT * FROM shifting WHERE a IN (SELECT a FROM shifting GROUP BY 1 UNION SELECT 2);
 ALTER TABLE shifting ADD COLUMN d integer;
 SELECT * FROM grouped;
-> ERROR: line 1:15: View 'weft.answers_views_of_stars.grouped' is stale or in invalid state: stored view column count (3) does not match column count derived from the view query analysis (4)
-SELECT * FROM crossed;
-> ERROR: line 1:15: View 'weft.answers_views_of_stars.crossed' is stale or in invalid state: stored view column count (2) does not match column count derived from the view query analysis (3)
+> a | b | n
+> 1 | 2 | 2
+SELECT * FROM crossed ORDER BY a DESC;
+> a | z
+> 5 | 1
+> 5 | 1
+> 1 | 0
+> 1 | 0
 SELECT sum(a) AS a, sum(z) AS z FROM aligned;
 > a | z
 > 6 | 12

@@ -15,7 +15,7 @@ SELECT place.lat FROM plain;
 SELECT places[1].lat FROM nested;
 > ERROR: Column 'places' of view 'nested' is array(row("lat" double, "lon" double)), but its query now gives array(row("lon" double, "lat" double)); replace the view
 
--- A view of a star keeps its columns when its table gains one, unless that could change its rows.
+-- A view of a star keeps its columns when its table gains one.
 CREATE TABLE growing AS SELECT 1 AS a, 2 AS "b c";
 > changed: 1
 CREATE VIEW of_growing AS SELECT *, 3 AS last FROM growing;
@@ -27,8 +27,53 @@ SELECT * FROM of_growing UNION ALL SELECT * FROM of_that;
 > 1 | 2 | 3
 > 1 | 2 | 3
 SELECT * FROM distinct_growing;
-> ERROR: line 1:15: View 'weft.answers_views.distinct_growing' is stale or in invalid state: stored view column count (2) does not match column count derived from the view query analysis (3)
+> a | b c
+> 1 | 2
 ALTER TABLE growing DROP COLUMN a;
 ALTER TABLE growing DROP COLUMN d;
 SELECT * FROM of_growing;
 > ERROR: line 1:15: View 'weft.answers_views.of_growing' is stale or in invalid state: stored view column count (3) does not match column count derived from the view query analysis (2)
+
+-- The new column plays no part in which rows are equal, nor in what a number in GROUP BY or ORDER BY means.
+CREATE TABLE lefts AS SELECT * FROM (VALUES 1, 2) t(x);
+> changed: 2
+CREATE TABLE rights AS SELECT * FROM (VALUES 2, 3) t(other);
+> changed: 2
+CREATE TABLE steady AS SELECT 2 AS x;
+> changed: 1
+CREATE VIEW unique_rows AS WITH lefts AS (SELECT DISTINCT * FROM lefts) SELECT * FROM lefts WHERE EXISTS (SELECT * FROM rights);
+CREATE VIEW united AS SELECT * FROM (SELECT * FROM lefts UNION SELECT * FROM rights) both_sides;
+CREATE VIEW shared AS SELECT * FROM steady INTERSECT SELECT * FROM lefts;
+CREATE VIEW only_left AS SELECT l.* FROM lefts l EXCEPT SELECT * FROM steady;
+CREATE VIEW grouped AS SELECT *, count(*) AS n FROM lefts GROUP BY 1;
+CREATE VIEW self_grouped AS SELECT *, count(*) AS n FROM lefts GROUP BY AUTO;
+CREATE VIEW greatest AS SELECT *, -x AS down FROM lefts ORDER BY 2 LIMIT 1;
+CREATE VIEW unknowable AS SELECT * FROM steady UNION SELECT * FROM rights;
+ALTER TABLE lefts ADD COLUMN y integer;
+ALTER TABLE rights ADD COLUMN y integer;
+INSERT INTO lefts VALUES (1, -9), (2, 9);
+> changed: 2
+SELECT * FROM unique_rows ORDER BY x;
+> x
+> 1
+> 2
+SELECT * FROM united ORDER BY x;
+> x
+> 1
+> 2
+> 3
+SELECT * FROM shared, only_left;
+> x | x
+> 2 | 1
+SELECT * FROM grouped UNION ALL SELECT * FROM self_grouped ORDER BY x;
+> x | n
+> 1 | 2
+> 1 | 2
+> 2 | 2
+> 2 | 2
+SELECT * FROM greatest a JOIN greatest b USING (x, down);
+> x | down
+> 2 | -2
+-- Nothing tells which column of a later branch is the new one, if neither has the view's name for it.
+SELECT * FROM unknowable;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views.unknowable': line 4:1: UNION query has different number of fields: 1, 2

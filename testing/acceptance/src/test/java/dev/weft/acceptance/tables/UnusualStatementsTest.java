@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 /** A statement gets its answer, or an error that says what is wrong with it. */
 final class UnusualStatementsTest {
     @Test
-    @KnownBug(value = "some-views-of-a-star-go-stale", failsWith = "is stale")
     void aViewOfDistinctRowsOutlastsANewColumn() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("distinct_star")) {
             sql.execute("CREATE TABLE t AS SELECT * FROM (VALUES 1, 1, 2) t(x)");
