@@ -1,5 +1,6 @@
 package dev.weft.simulation.machine;
 
+import dev.weft.cluster.base.DiskReserve;
 import dev.weft.store.disk.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -38,11 +40,29 @@ public final class SimulatedDisk {
     private SortedMap<String, Inode> durableNames = new TreeMap<>();
     public boolean full;
 
+    /** How many bytes it holds above its reserve while it is full. Without that, not even the reserve is free. */
+    private OptionalLong capacity = OptionalLong.empty();
+
     /** Whether no file can be opened or made. The names can still be listed, as from a cache. */
     public boolean dead;
 
     public boolean failNextSync;
     public boolean failNextSyncOfNames;
+
+    /** Has another program take all but the reserve and so many bytes. */
+    public void fillNearly(long spareBytes) {
+        full = true;
+        capacity = OptionalLong.of(usedBytes() + spareBytes);
+    }
+
+    public void unfill() {
+        full = false;
+        capacity = OptionalLong.empty();
+    }
+
+    private long usedBytes() {
+        return names.values().stream().mapToLong(inode -> inode.cached.length).sum();
+    }
 
     public void losePower() {
         names = new TreeMap<>(durableNames);
@@ -189,6 +209,9 @@ public final class SimulatedDisk {
 
         @Override
         public long freeBytes() {
+            if (capacity.isPresent()) {
+                return DiskReserve.BYTES + capacity.getAsLong() - usedBytes();
+            }
             return full ? 0 : Long.MAX_VALUE;
         }
     }

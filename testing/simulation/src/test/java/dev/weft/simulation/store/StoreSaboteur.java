@@ -44,11 +44,13 @@ final class StoreSaboteur {
     private static final Logger log = Logger.get(StoreSaboteur.class);
 
     private static final String KEPT_TABLE = "kept";
+    private static final int LONG_SECONDS_MAX = 1200;
 
     private final StoreWorld world;
     private final StoreLedger ledger;
     private final Map<Node, SimulatedDisk> backups = new HashMap<>();
     private Optional<Snapshot> oldCatalog = Optional.empty();
+    private int awaitedCures;
 
     StoreSaboteur(StoreWorld world, StoreLedger ledger) {
         this.world = world;
@@ -60,6 +62,10 @@ final class StoreSaboteur {
             copyOrRecoverCatalog();
             return;
         }
+        if (world.withHardTimes && world.random.nextInt(4) == 0) {
+            fillDisksNearly();
+            return;
+        }
         Fault fault = world.any(List.of(Fault.values()));
         Node node = world.any(world.nodes);
         backups.computeIfAbsent(node, _ -> node.disk.backUp());
@@ -67,6 +73,39 @@ final class StoreSaboteur {
             world.count(fault.name());
             log.info("At %d ms: %s of %s", world.now() / 1_000_000, fault, node.member.id());
         }
+    }
+
+    /** Causes an outage of up to twenty minutes, beside which other faults go on. */
+    void strikeForLong() {
+        Fault fault =
+                world.any(List.of(Fault.KILL, Fault.PAUSE, Fault.PARTITION, Fault.FULL_DISK, Fault.MISLAID_DISKS));
+        List<Node> victims = fault == Fault.MISLAID_DISKS ? List.of(world.leader) : someNodes();
+        for (Node node : victims) {
+            if (cause(fault, node, LONG_SECONDS_MAX)) {
+                world.count("long outage");
+                log.info("At %d ms: a long %s of %s", world.now() / 1_000_000, fault, node.member.id());
+            }
+        }
+    }
+
+    boolean hasFaultsUnderWay() {
+        return awaitedCures > 0 || world.nodes.stream().anyMatch(node -> !world.inTouch(node));
+    }
+
+    private void fillDisksNearly() {
+        for (Node node : someNodes()) {
+            node.disk.fillNearly(world.random.nextInt(3000));
+            after(150, node.disk::unfill);
+            world.count("nearly full disk");
+            log.info("At %d ms: the disk of %s is nearly full", world.now() / 1_000_000, node.member.id());
+        }
+    }
+
+    private List<Node> someNodes() {
+        Node one = world.any(world.nodes);
+        return world.nodes.stream()
+                .filter(node -> node == one || world.random.nextInt(3) == 0)
+                .toList();
     }
 
     /** If the transaction is about to end a move, spoils one file on every holder that stays. Only leavers have it then. */
@@ -120,7 +159,7 @@ final class StoreSaboteur {
                 }
                 SimulatedDisk disk = node.disk;
                 disk.full = true;
-                after(secondsMax, () -> disk.full = false);
+                after(secondsMax, disk::unfill);
             }
             case FAILED_SYNC -> node.disk.failNextSync = true;
             case FLIPPED_BIT -> {
@@ -324,9 +363,11 @@ final class StoreSaboteur {
     }
 
     private void after(int secondsMax, Runnable action) {
+        awaitedCures++;
         world.scheduler.spawn(world.ether, () -> {
             world.sleepUpTo(secondsMax);
             action.run();
+            awaitedCures--;
         });
     }
 }

@@ -71,8 +71,18 @@ final class StoreSimulation {
                 world.sleepUpTo(gapSecondsMax);
                 saboteur.strike();
             }
+            if (world.withHardTimes && world.random.nextInt(4) == 0) {
+                saboteur.strikeForLong();
+                for (int more = 0; more < 3; more++) {
+                    world.sleepUpTo(60);
+                    saboteur.strike();
+                }
+            }
             storming = false;
             world.stragglers = false;
+            while (world.withHardTimes && saboteur.hasFaultsUnderWay()) {
+                world.sleepUpTo(10);
+            }
             world.scheduler.sleep(AFTERMATH.plus(HEALING));
             checkHealed();
             checkExpiry();

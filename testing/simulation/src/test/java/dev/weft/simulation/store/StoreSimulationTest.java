@@ -92,6 +92,16 @@ final class StoreSimulationTest {
     }
 
     @Test
+    void losesNothingThroughNearlyFullDisksAndLongOutages() {
+        Map<String, Long> totals =
+                Seeds.run(Seeds.count(20), seed -> new StoreSimulation(seed, Variant.WITH_HARD_TIMES).run());
+
+        if (SCHEDULES >= 60) {
+            assertThat(totals).containsKeys("nearly full disk", "long outage", "write");
+        }
+    }
+
+    @Test
     void aSeedReplays() {
         assertThat(new StoreSimulation(Seeds.FIRST, Variant.WITH_RECOVERIES).run())
                 .isEqualTo(new StoreSimulation(Seeds.FIRST, Variant.WITH_RECOVERIES).run());

@@ -62,12 +62,15 @@ final class StoreWorld extends SimulatedWorld {
         WITH_PATIENT_DRAINS,
         /** All the copies of a file that stay go bad just as a move ends, after they have been checked. */
         WITH_AMBUSHES,
+        /** Disks are often nearly full, and in some schedules a fault outlasts the store's timers. Drains are patient. */
+        WITH_HARD_TIMES,
         /** Clients also write checkpoints, and the catalog is recovered from old copies. */
         WITH_RECOVERIES
     }
 
     final boolean withRecoveries;
     final boolean withAmbushes;
+    final boolean withHardTimes;
     final boolean withPatientDrains;
     final Duration retention;
 
@@ -96,7 +99,8 @@ final class StoreWorld extends SimulatedWorld {
         super(new Random(seed), new Scheduler(new Random(~seed)));
         this.withRecoveries = variant == Variant.WITH_RECOVERIES;
         this.withAmbushes = variant == Variant.WITH_AMBUSHES;
-        this.withPatientDrains = variant == Variant.WITH_PATIENT_DRAINS;
+        this.withHardTimes = variant == Variant.WITH_HARD_TIMES;
+        this.withPatientDrains = variant == Variant.WITH_PATIENT_DRAINS || withHardTimes;
         this.retention = variant == Variant.WITHOUT_RETENTION ? Duration.ZERO : Duration.ofDays(1);
         this.onBoot = onBoot;
     }
