@@ -12,7 +12,7 @@
 **Cause.** A restore gives every file a new name, and replaced the old one wherever it stood in a record.
 
 **Fix.** In a record it replaces only a whole string of JSON, as each of Weft's own references is. So views, comments and models' queries keep their text. The test failed without the fix, and the tester's script holds now.
-A comment or a quoted column name that consists of nothing but a file's name is still taken for a reference to it.
+A comment or a quoted column name that consists of nothing but a file's name was still taken for a reference, and so was any mention in a page of a table's history. Now a record without roots is left alone, and so are the names and comments of definitions, also in manifests.
 
 **Cost.** None.
 

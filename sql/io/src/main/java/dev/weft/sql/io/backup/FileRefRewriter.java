@@ -12,6 +12,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.backup.FileSet;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -20,10 +21,14 @@ import java.util.regex.Pattern;
  * it can be replaced as text, with no knowledge of the record around it.
  */
 public final class FileRefRewriter {
-    private static final Pattern REFERENCE = Pattern.compile("[fm](-[0-9a-z]{1,13}){5}");
+    /** The fields of a table's definition whose texts its user chooses. Their quotes may be escaped to any depth. */
+    private static final String CHOSEN =
+            "\"(name|comment|field)\\\\*\":\\\\*\"[fm]-|\"(partitionedBy|bucketedBy)\\\\*\":\\[[^\\]]*";
 
-    /** A record may hold a user's text that mentions a file. Its own references are whole strings of JSON. */
-    private static final Pattern WHOLE_REFERENCE = Pattern.compile("(?<=\")" + REFERENCE + "(?=\\\\*\")");
+    /** Our own references are whole strings of JSON, and never a map's key. */
+    private static final String OWN = "(?<=\")(?<own>[fm](-[0-9a-z]{1,13}){5})(?=\\\\*\"(?!:))";
+
+    private static final Pattern REFERENCE = Pattern.compile(CHOSEN + "|" + OWN);
 
     private final FileSet originals = new FileSet();
 
@@ -61,14 +66,15 @@ public final class FileRefRewriter {
     private byte[] within(byte[] payload) {
         return Json.isPacked(payload)
                 ? Json.pack(new RawValue(
-                        replaced(REFERENCE, Json.unpack(payload, JsonNode.class).toString())))
-                : replaced(REFERENCE, new String(payload, ISO_8859_1)).getBytes(ISO_8859_1);
+                        replaced(Json.unpack(payload, JsonNode.class).toString())))
+                : replaced(new String(payload, ISO_8859_1)).getBytes(ISO_8859_1);
     }
 
+    /** A record that keeps no file alive, such as a view or a comment, holds no reference either. */
     Put of(Put record) {
         return new Put(
                 record.key(),
-                replaced(WHOLE_REFERENCE, record.json()),
+                record.roots().isEmpty() ? record.json() : replaced(record.json()),
                 record.roots().stream().map(this::required).toList());
     }
 
@@ -88,9 +94,11 @@ public final class FileRefRewriter {
         }
     }
 
-    private String replaced(Pattern reference, String text) {
-        return reference
+    private String replaced(String text) {
+        return REFERENCE
                 .matcher(text)
-                .replaceAll(found -> newName(found.group()).orElseGet(found::group));
+                .replaceAll(found -> Optional.ofNullable(found.group("own"))
+                        .flatMap(this::newName)
+                        .orElseGet(() -> Matcher.quoteReplacement(found.group())));
     }
 }

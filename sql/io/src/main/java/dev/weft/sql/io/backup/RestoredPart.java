@@ -5,6 +5,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.Belongings;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.NamedRecord;
@@ -17,6 +18,7 @@ import io.trino.spi.connector.SchemaTableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -27,6 +29,20 @@ import java.util.stream.Stream;
  * @param newKey of its record in this cluster, which must be free
  */
 public record RestoredPart(String key, String newKey) implements RestoreRules.Place {
+    /** Where the records lie that belong to an object by its id. These are the lists by which a drop deletes them. */
+    private record ById(String id, List<String> prefixes) {
+        /** A view has no id. */
+        static Optional<ById> of(Put own) {
+            if (isModel(own.key())) {
+                Model model = Json.read(own.json(), Model.class);
+                return Optional.of(new ById(model.id(), Versions.prefixes(model)));
+            }
+            return Json.read(own.json(), Relation.class) instanceof Relation.Table table
+                    ? Optional.of(new ById(table.id(), Belongings.prefixesOf(table)))
+                    : Optional.empty();
+        }
+    }
+
     public static RestoredPart table(SchemaTableName name, SchemaTableName newName) {
         return new RestoredPart(Tables.key(name), Tables.key(newName));
     }
@@ -39,16 +55,15 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
         return describe(key) + (key.equals(newKey) ? "" : " as '%s'".formatted(nameOf(newKey)));
     }
 
-    /** Picks its records from a backup's, and gives them its new name and id. Any beyond its own and its rights have its id in their keys. */
+    /** Picks its records from a backup's, and gives them its new name and id. */
     List<Put> among(List<Put> records, String time) {
         Put own = records.stream()
                 .filter(record -> record.key().equals(key))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("The backup of %s has no %s".formatted(time, describe(key))));
         String newId = UUID.randomUUID().toString();
-        String id = isModel(key)
-                ? Json.read(own.json(), Model.class).id()
-                : Json.read(own.json(), Relation.class) instanceof Relation.Table table ? table.id() : newId;
+        ById parts = ById.of(own).orElse(new ById(newId, List.of()));
+        String id = parts.id();
         Map<String, String> newKeys = new HashMap<>(Map.of(key, newKey, Rights.key(key), Rights.key(newKey)));
         if (isModel(key)) {
             Stream.of(NamedRecord.values())
@@ -57,7 +72,7 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
         }
         List<Put> picked = records.stream()
                 .filter(record -> newKeys.containsKey(record.key())
-                        || (isOfAnId(record.key()) && record.key().contains("/" + id)))
+                        || parts.prefixes().stream().anyMatch(record.key()::startsWith))
                 .map(record -> new Put(
                         newKeys.getOrDefault(record.key(), record.key().replace(id, newId)),
                         record.json().replace('"' + id + '"', '"' + newId + '"'),
@@ -69,13 +84,6 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
         String recipes =
                 Versions.recipePrefix(Json.read(own.json(), Model.class)).replace(id, newId);
         return picked.stream().map(record -> renamed(record, recipes)).toList();
-    }
-
-    /** Users choose the rest of these keys, and could put an id there. */
-    private static boolean isOfAnId(String key) {
-        return key.matches("[a-z-]+/[0-9a-f-]{36}(/.*)?")
-                && Stream.concat(RestoreRules.NAMED.stream(), RestoreRules.REPLACED.stream())
-                        .noneMatch(key::startsWith);
     }
 
     private Put renamed(Put record, String recipes) {

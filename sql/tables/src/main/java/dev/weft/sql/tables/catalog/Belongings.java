@@ -15,6 +15,11 @@ import java.util.stream.Stream;
  * @param parts all beside its own record
  */
 public record Belongings(Entry own, List<Entry> parts) {
+    /** Where the records lie that belong to a table by its id. */
+    public static List<String> prefixesOf(Relation.Table table) {
+        return TableHistory.prefixes(table);
+    }
+
     public static Belongings of(Snapshot snapshot, SchemaTableName name, Relation.Table table) {
         return new Belongings(
                 snapshot.get(Tables.key(name)).orElseThrow(),
