@@ -1,8 +1,8 @@
-# A lost terminal, or one broken connection, cancels a backup
+# A lost terminal, or one broken connection, cancelled a backup
 
 - **Area:** store
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of the operator's tools
 - **Reproduction:** none
 - **Test:** `LostTerminalTest.aBackupOutlastsItsCommandsTerminal`
@@ -11,4 +11,6 @@
 
 **Cause.** `JobFollower` cancels the job in a shutdown hook, and whenever its session is closed.
 
-**Until it is fixed.** Use `nohup`, and repeat failed backups.
+**Fix.** It cancels only on SIGINT, and when it finds that it does not share the folder.
+
+**Cost.** SIGTERM to the command no longer cancels the job.

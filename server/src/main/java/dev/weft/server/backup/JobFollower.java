@@ -14,43 +14,42 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jline.utils.Signals;
 
-/** The client's end of {@link BackupJobs}: it gives an order, shows how the job goes, and prints its outcome. Ctrl-C cancels the job. */
+/** The client's end of {@link BackupJobs}: it gives an order, shows how the job goes, and prints its outcome. Ctrl-C cancels the job, which outlasts any other end of this program. */
 record JobFollower(BackupOrder order) implements GatewayWatchdog.Work<Integer> {
+    /** The exit status by which shells know Ctrl-C. */
+    private static final int INTERRUPTED = 130;
+
     @Override
     public Integer with(Gateway gateway) {
         String root = "/weft/" + order.service() + "/" + BackupJobs.VERSION;
-        try (var session = new HttpSession(
+        var session = new HttpSession(
                 gateway,
                 root,
                 "",
                 BodyPublishers.ofByteArray(Json.toBytes(order)),
                 id -> Json.read(id, String.class),
-                BackupJobs.IDLE_MAX)) {
-            var canceller = new Thread(session::close);
-            Runtime.getRuntime().addShutdownHook(canceller);
-            BackupJob.Status last;
-            try {
-                last = awaitEnd(session);
-            } finally {
-                forget(canceller);
-            }
-            last.warnings().forEach(System.err::println);
-            BackupJob.End end = last.end().orElseThrow();
-            if (!end.succeeded()) {
-                throw new CommandException(end.text());
-            }
-            System.out.println(end.text());
-            return 0;
-        }
-    }
-
-    private static void forget(Thread canceller) {
+                BackupJobs.IDLE_MAX);
+        Object usualHandler = Signals.register("INT", () -> {
+            // As a hook it runs when the exit is under way, so the polls that it breaks cannot change the status.
+            Runtime.getRuntime().addShutdownHook(new Thread(session::close));
+            System.exit(INTERRUPTED);
+        });
+        BackupJob.Status last;
         try {
-            Runtime.getRuntime().removeShutdownHook(canceller);
-        } catch (IllegalStateException _) {
-            // The program is ending, and it runs.
+            last = awaitEnd(session);
+        } finally {
+            Signals.unregister("INT", usualHandler);
+            session.leave();
         }
+        last.warnings().forEach(System.err::println);
+        BackupJob.End end = last.end().orElseThrow();
+        if (!end.succeeded()) {
+            throw new CommandException(end.text());
+        }
+        System.out.println(end.text());
+        return 0;
     }
 
     private BackupJob.Status awaitEnd(HttpSession session) {
@@ -61,7 +60,7 @@ record JobFollower(BackupOrder order) implements GatewayWatchdog.Work<Integer> {
                         (double) status.bytesDone() / status.bytes(),
                         ByteSize.readable((double) status.bytesDone()) + " of "
                                 + ByteSize.readable((double) status.bytes()));
-                status.markToFind().ifPresent(this::requireShared);
+                status.markToFind().ifPresent(mark -> requireShared(mark, session));
                 status = statusIn(
                         status.markToFind().isPresent() ? session.put("", BodyPublishers.noBody()) : session.get(""));
             }
@@ -70,9 +69,10 @@ record JobFollower(BackupOrder order) implements GatewayWatchdog.Work<Integer> {
     }
 
     /** A user who means a folder of this machine must not get a backup on a node's own disk. A folder that only the nodes' user may enter passes. */
-    private void requireShared(String mark) {
+    private void requireShared(String mark, HttpSession session) {
         String folder = order.address().location();
         if (Files.notExists(Path.of(folder, mark))) {
+            session.close();
             throw new CommandException(
                     "%1$s on this machine is not the folder that the gateway sees there. The nodes write a backup themselves, so give S3 or a folder that they share, as file://%1$s if this machine does not"
                             .formatted(folder));

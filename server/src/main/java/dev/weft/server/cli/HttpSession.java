@@ -93,6 +93,12 @@ public final class HttpSession implements AutoCloseable {
         });
     }
 
+    /** Lets go of the gateway, where the session goes on. */
+    public void leave() {
+        keepAlive.close();
+        http.shutdownNow();
+    }
+
     @Override
     public void close() {
         keepAlive.close();

@@ -7,7 +7,6 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 final class LostTerminalTest {
     /** A paused worker keeps the backup busy, as a large database would. */
     @Test
-    @KnownBug(value = "lost-terminal-cancels-a-backup", failsWith = "the finished backups")
     void aBackupOutlastsItsCommandsTerminal(@TempDir Path target) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(2);
                 Sql sql = cluster.connect()) {
