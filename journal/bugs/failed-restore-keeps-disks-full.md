@@ -1,14 +1,16 @@
-# A restore that does not fit, or is cancelled, keeps its room for a day
+# A restore that did not fit, or was cancelled, kept its room for a day
 
 - **Area:** store
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** the outside check of 377fade0 (Y2)
 - **Reproduction:** none
-- **Test:** `RestoresTest.aCancelledRestoreGivesUpItsFiles`
+- **Test:** `RestoresTest.aCancelledRestoreGivesUpItsFiles`, `RestoresTest.oneThatDoesNotFitGivesThemUp`
 
 **How it showed.** After the restore had failed, a write that fitted before failed too.
 
 **Cause.** Its checkpoints stay however it ends.
 
-**Until it is fixed.** Add room and restore again, or wait a day.
+**Fix.** It deletes them when a disk is full or its user cancels it. They stay where a second try can use them: after a lost gateway, a damaged file or a taken name.
+
+**Cost.** A restore that is repeated after room was added reads everything again.

@@ -31,4 +31,8 @@ public class StoreException extends ClusterException {
     public Reason reason() {
         return reason;
     }
+
+    public static boolean isForWantOfRoom(Exception failure) {
+        return failure instanceof StoreException refusal && refusal.reason == Reason.DISK_FULL;
+    }
 }

@@ -40,11 +40,16 @@ import java.util.zip.ZipException;
 /**
  * The backups in one target. They share {@code files/}, where each file is named by its id and has the bytes that it has in the store, so
  * its reference verifies it. Each backup has a list of its files and an index in {@code dates/}, and counts once it has both.
+ * A third item marks it as open while it is written or deleted. So a half without that mark is a backup that has lost its other half.
  *
  * <p>Formats 1 and 2 have one backup, whose index also lists its files. Those are named by their references, and manifests are JSON.
  */
 public record Archive(TargetAddress address, BackupTarget target) implements AutoCloseable {
     static final String FILES = "files";
+
+    /** Ends the name under which a file is saved while a paused writer may still delete its usual one. */
+    static final String SPARE = ".spare";
+
     static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX").withZone(ZoneOffset.UTC);
 
@@ -52,12 +57,13 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     private static final String DATES = "dates";
     private static final String INDEX = ".json.gz";
     private static final String LIST = ".files.gz";
+    private static final String OPEN = ".open";
     private static final String SINGLE_INDEX = "backup.json.gz";
     private static final String SINGLE_LOCK = "backup.lock";
     private static final Pattern DATE_NAME = Pattern.compile("(\\d{9}-[\\w-]+)(\\.json\\.gz|\\.files\\.gz)");
     private static final Pattern TIME_IN_NAME = Pattern.compile("\\d{8}T\\d{6}Z");
 
-    /** A backup's index or list cannot be understood. That harms no other backup. */
+    /** A backup's index or list is missing, or cannot be understood. That harms no other backup. */
     public static final class Damaged extends ClusterException {
         private Damaged(String message, Exception cause) {
             super(message, cause);
@@ -86,15 +92,20 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
 
     private record SingleIndex(Map<String, Integer> checksums) {}
 
-    /** The whole backups, oldest first. */
+    /** The backups that were finished, oldest first. Some may have been damaged since. */
     public List<Dated> dates() throws IOException {
         Set<String> names = namesOfDates();
         Stream<Dated> dates = names.stream()
                 .map(DATE_NAME::matcher)
-                .filter(name -> name.matches() && name.group(2).equals(INDEX) && names.contains(name.group(1) + LIST))
-                .map(name -> new Dated(name.group(1)));
+                .filter(name -> name.matches() && isFinished(name.group(1), names))
+                .map(name -> new Dated(name.group(1)))
+                .distinct();
         return Stream.concat(target.has(SINGLE_INDEX) ? Stream.of(Dated.SINGLE) : Stream.empty(), dates)
                 .toList();
+    }
+
+    private static boolean isFinished(String date, Set<String> names) {
+        return !names.contains(date + OPEN) || names.containsAll(List.of(date + INDEX, date + LIST));
     }
 
     public <T> T index(Dated date, Class<T> type) throws IOException {
@@ -107,7 +118,9 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
             }
             return Json.read(json, type);
         } catch (ZipException | EOFException | IllegalArgumentException e) {
-            throw damaged(date.item(INDEX), e);
+            throw damaged(date, INDEX, "damaged", e);
+        } catch (NoSuchFileException e) {
+            throw damaged(date, INDEX, "missing", e);
         }
     }
 
@@ -151,7 +164,9 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
                 files.add(FileRef.parse(line));
             }
         } catch (ZipException | EOFException | IllegalArgumentException e) {
-            throw damaged(date.item(LIST), e);
+            throw damaged(date, LIST, "damaged", e);
+        } catch (NoSuchFileException e) {
+            throw damaged(date, LIST, "missing", e);
         }
         return files;
     }
@@ -159,10 +174,18 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     /** Reading to the end fails with a {@link VerifiedInput.Mismatch} if the file is damaged. */
     InputStream open(FileRef file) throws IOException {
         try {
-            return new VerifiedInput(file, target.open(nameOf(file)));
+            return new VerifiedInput(file, openById(file));
         } catch (NoSuchFileException _) {
             InputStream bytes = target.open(FILES + "/" + file);
             return new VerifiedInput(file, file.manifest() ? fromJson(file, bytes) : bytes);
+        }
+    }
+
+    private InputStream openById(FileRef file) throws IOException {
+        try {
+            return target.open(nameOf(file));
+        } catch (NoSuchFileException _) {
+            return target.open(nameOf(file) + SPARE);
         }
     }
 
@@ -199,7 +222,7 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
         if (target.has(MARK)) {
             return;
         }
-        if (!target.prepare() && !target.has(SINGLE_LOCK) && !target.has(MARK)) {
+        if (!target.prepare() && !target.has(SINGLE_LOCK) && !target.has(MARK) && dates().isEmpty()) {
             throw new ClusterException(address + " is neither empty nor a backup");
         }
         target.put(MARK, new byte[0]);
@@ -217,6 +240,7 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
             files.stream().forEach(lines::println);
         }
         target.sync(FILES);
+        markAsOpen(date);
         target.put(date.item(LIST), bytes.toByteArray());
         return date;
     }
@@ -226,15 +250,27 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
         target.sync(DATES);
     }
 
-    /** Deletes the halves of backups. Afterwards no writer that has lost its claim can complete one. */
+    private void markAsOpen(Dated date) throws IOException {
+        target.put(date.item(OPEN), new byte[0]);
+        target.sync(DATES);
+    }
+
+    /** Only for a backup that is whole and that no other writer can have taken for unfinished, or for one that is gone. */
+    void markAsClosed(Dated date) throws IOException {
+        target.delete(date.item(OPEN));
+        target.sync(DATES);
+    }
+
+    /**
+     * Deletes the halves of open backups. Afterwards no writer that has lost its claim can complete one. Their marks stay, since such a
+     * writer may still add its index.
+     */
     void dropUnfinished(TargetClaim claim) throws IOException {
         Set<String> names = namesOfDates();
         claim.check();
         for (String name : names) {
             Matcher parts = DATE_NAME.matcher(name);
-            if (parts.lookingAt()
-                    && !(parts.matches()
-                            && names.containsAll(List.of(parts.group(1) + INDEX, parts.group(1) + LIST)))) {
+            if (parts.lookingAt() && !(parts.matches() && isFinished(parts.group(1), names))) {
                 target.delete(DATES + "/" + name);
             }
         }
@@ -242,9 +278,16 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     }
 
     void drop(Dated date) throws IOException {
+        if (date.equals(Dated.SINGLE)) {
+            target.delete(SINGLE_INDEX);
+            target.sync("");
+            return;
+        }
+        markAsOpen(date);
         target.delete(date.item(INDEX));
         target.delete(date.item(LIST));
-        target.sync(date.equals(Dated.SINGLE) ? "" : DATES);
+        target.sync(DATES);
+        markAsClosed(date);
     }
 
     private Set<String> namesOfDates() throws IOException {
@@ -253,8 +296,11 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
         return names;
     }
 
-    private Damaged damaged(String item, Exception cause) {
-        return new Damaged("%s/%s is damaged; delete it to give up that backup".formatted(address, item), cause);
+    private Damaged damaged(Dated date, String suffix, String state, Exception cause) {
+        return new Damaged(
+                "%s/%s is %s; delete %s to give up that backup"
+                        .formatted(address, date.item(suffix), state, date.item(".*")),
+                cause);
     }
 
     @Override

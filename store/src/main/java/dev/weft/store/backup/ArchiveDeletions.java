@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 /**
  * Deletes an archive's files so that a writer that was paused and replaced harms no later backup. That one may need a file again, as after
  * an UNDROP. So a writer names the files in a notice before it looks for its mark, and takes the notice away once they are gone. Whoever
- * has deleted its mark meanwhile finds either the notice or no such files.
+ * has deleted its mark meanwhile finds either the notice or no such files, and saves those that it needs under their spare names.
  */
 final class ArchiveDeletions {
     private static final String NOTICE = ".deleting";
@@ -65,11 +65,20 @@ final class ArchiveDeletions {
         }
     }
 
-    /** Refuses files that another writer may still delete. */
+    Set<String> itemsThatMayStillGo() {
+        return pending.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+    }
+
+    boolean mayStillGo(String item) {
+        return pending.values().stream().anyMatch(items -> items.contains(item));
+    }
+
+    /** Refuses files that other writers may still delete under both of their names. */
     void requireSpared(FileSet files) {
         pending.forEach((notice, items) -> {
             Optional<FileRef> doomed = files.stream()
-                    .filter(file -> items.contains(Archive.nameOf(file)) || items.contains(Archive.FILES + "/" + file))
+                    .filter(file ->
+                            items.contains(Archive.nameOf(file)) && mayStillGo(Archive.nameOf(file) + Archive.SPARE))
                     .findFirst();
             if (doomed.isPresent()) {
                 throw new ClusterException(

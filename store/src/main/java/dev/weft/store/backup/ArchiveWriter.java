@@ -61,7 +61,7 @@ public final class ArchiveWriter implements AutoCloseable {
     }
 
     public boolean has(FileRef file) {
-        return found.hasWhole(file, ofDates);
+        return found.hasWhole(file, ofDates, deletions::mayStillGo);
     }
 
     /** Reads a manifest from the store, or from the archive if the store cannot give it. */
@@ -94,7 +94,10 @@ public final class ArchiveWriter implements AutoCloseable {
                 movers.requireShared(archive.address(), mark());
             }
             new FileDealer(movers, archive.address(), headway, claim::renew)
-                    .deal(new Chore.Save(mark()), files.where(file -> !has(file)), _ -> {});
+                    .deal(
+                            new Chore.Save(mark(), deletions.itemsThatMayStillGo()),
+                            files.where(file -> !has(file)),
+                            _ -> {});
         } catch (ClusterException e) {
             // To a node, a claim that was lost looks like a folder that is not shared.
             claim.check();
@@ -109,6 +112,7 @@ public final class ArchiveWriter implements AutoCloseable {
         claim.check();
         archive.confirm(date, index);
         claim.check();
+        archive.markAsClosed(date);
         dates.add(date);
         return date;
     }
@@ -116,8 +120,9 @@ public final class ArchiveWriter implements AutoCloseable {
     /** The nodes' word is not enough: one may see the gateway's folder, and yet write to a layer or a cache of its own. */
     private void requireAll(FileSet files) throws IOException {
         Inventory now = Inventory.of(archive);
-        Optional<FileRef> absent =
-                files.stream().filter(file -> !now.hasWhole(file, ofDates)).findFirst();
+        Optional<FileRef> absent = files.stream()
+                .filter(file -> !now.hasWhole(file, ofDates, deletions::mayStillGo))
+                .findFirst();
         claim.check();
         if (absent.isPresent()) {
             throw new ClusterException(

@@ -3,7 +3,9 @@ package dev.weft.store.backup;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import java.util.Set;
 
 /** What a node is to do with each file of a batch. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -14,8 +16,13 @@ import dev.weft.store.Lease;
     @JsonSubTypes.Type(Chore.Reinstate.class)
 })
 public sealed interface Chore {
-    /** Writes the file to the target, provided that the target has the {@linkplain TargetClaim#mark mark}. */
-    record Save(String mark) implements Chore {}
+    /** Writes the file to the target, provided that the target has the {@linkplain TargetClaim#mark mark}. A paused writer may still delete the unsafe names. */
+    record Save(String mark, Set<String> unsafeNames) implements Chore {
+        String nameFor(FileRef file) {
+            String usual = Archive.nameOf(file);
+            return unsafeNames.contains(usual) ? usual + Archive.SPARE : usual;
+        }
+    }
 
     /** Reads the file from the target. */
     record Verify() implements Chore {}

@@ -6,6 +6,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.store.FileRef;
+import dev.weft.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -103,7 +104,9 @@ public final class FileDealer {
             // The trouble may be a node's own, so it counts only once no untried node is left.
             boolean triedAnother = triedInVain.addAll(shunned);
             if (deadline.passed() || (round.lasting && !triedAnother && ++fruitless == TRIES_OF_LASTING_TROUBLE)) {
-                throw new ClusterException(round.complaint);
+                throw round.lacksRoom
+                        ? new StoreException(StoreException.Reason.DISK_FULL, round.complaint)
+                        : new ClusterException(round.complaint);
             }
         }
     }
@@ -142,6 +145,7 @@ public final class FileDealer {
         private final Queue<FileRef> damaged = new ConcurrentLinkedQueue<>();
         private volatile String complaint = "No node that stores files is up";
         private volatile boolean lasting;
+        private volatile boolean lacksRoom;
         private volatile boolean broken;
 
         Round(Chore chore, Consumer<List<Movers.Moved>> done) {
@@ -211,10 +215,13 @@ public final class FileDealer {
                     settled.add(failed.file());
                     damaged.add(failed.file());
                 }
-                case PASSING, LASTING -> {
+                case PASSING, NO_ROOM, LASTING -> {
                     shunned.add(node.id());
                     complaint = failed.message();
-                    lasting = failed.trouble() == Movers.Trouble.LASTING;
+                    lasting = failed.trouble() != Movers.Trouble.PASSING;
+                    if (failed.trouble() == Movers.Trouble.NO_ROOM) {
+                        lacksRoom = true;
+                    }
                 }
             }
         }

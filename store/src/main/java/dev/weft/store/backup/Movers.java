@@ -63,7 +63,8 @@ public final class Movers {
         NOT_SHARED,
         /** A node is away, or the store cannot do it just now. */
         PASSING,
-        /** The target has refused, a disk is full, or the file is lost. */
+        NO_ROOM,
+        /** The target has refused, or the file is lost. */
         LASTING
     }
 
@@ -198,8 +199,8 @@ public final class Movers {
         var outcome = new Outcome(new ArrayList<>(), new ArrayList<>());
         String machine = cluster.self().machine();
         try (Archive archive = open(batch.address())) {
-            if (batch.chore() instanceof Chore.Save(String mark)) {
-                requireMark(archive, mark);
+            if (batch.chore() instanceof Chore.Save save) {
+                requireMark(archive, save.mark());
             }
             for (FileRef file : batch.files()) {
                 try {
@@ -225,9 +226,15 @@ public final class Movers {
         } catch (NotShared e) {
             return stopped(batch, outcome, Trouble.NOT_SHARED, String.valueOf(e.getMessage()));
         } catch (ClusterException e) {
-            return stopped(
-                    batch, outcome, mayPass(e) ? Trouble.PASSING : Trouble.LASTING, String.valueOf(e.getMessage()));
+            return stopped(batch, outcome, troubleOf(e), String.valueOf(e.getMessage()));
         }
+    }
+
+    private static Trouble troubleOf(ClusterException failure) {
+        if (StoreException.isForWantOfRoom(failure)) {
+            return Trouble.NO_ROOM;
+        }
+        return mayPass(failure) ? Trouble.PASSING : Trouble.LASTING;
     }
 
     /** Whether the failure is for want of a node that may soon be back. */
@@ -267,9 +274,8 @@ public final class Movers {
     }
 
     private Optional<StoredFile> move(Chore chore, FileRef file, Archive archive) throws IOException {
-        if (chore instanceof Chore.Save) {
-            archive.target()
-                    .put(Archive.nameOf(file), file.size(), (position, into) -> store.read(file, position, into));
+        if (chore instanceof Chore.Save save) {
+            archive.target().put(save.nameFor(file), file.size(), (position, into) -> store.read(file, position, into));
             return Optional.empty();
         }
         try (InputStream bytes = archive.open(file)) {

@@ -176,7 +176,7 @@ final class ArchiveWriterTest {
 
     /** Another cluster's writer stands for one whose gateway does not answer. */
     @Test
-    void noBackupIsConfirmedWithAFileThatAPausedWriterGoesOnToDelete() throws IOException {
+    void aBackupOutlastsTheDeletionOfItsFileByAPausedWriter() throws IOException {
         List<FileRef> undropped = write(1);
         backUp(undropped);
         backUp(write(1));
@@ -188,8 +188,7 @@ final class ArchiveWriterTest {
                         Files.setLastModifiedTime(strange, FileTime.fromMillis(0));
                     }
                 }
-                assertThatThrownBy(() -> backUp(undropped)).hasMessageContaining("was about to delete");
-                backUp(write(1));
+                backUp(undropped);
             }
             return folder;
         });
@@ -197,8 +196,28 @@ final class ArchiveWriterTest {
                 ArchiveWriter.open(nodes.get(1), new Archive(TargetAddress.of(folder), pausing), new Headway())) {
             paused.keepLatest(1);
         }
+        assertThat(folder.resolve(Archive.nameOf(undropped.getFirst()))).doesNotExist();
         assertThat(archive().dates()).hasSize(2);
         assertThat(damaged()).isEmpty();
+    }
+
+    @Test
+    void aNoticeThatStaysHindersNoBackupUnlessBothNamesOfAFileAreInDanger() throws IOException {
+        List<FileRef> undropped = write(1);
+        String name = Archive.nameOf(undropped.getFirst());
+        backUp(write(1));
+        Files.writeString(folder.resolve("writers/gone.for.good.deleting"), name);
+
+        backUp(undropped);
+        assertThat(damaged()).isEmpty();
+        backUp(write(1));
+        try (var writer = ArchiveWriter.open(nodes.getFirst(), archive(), new Headway())) {
+            writer.keepLatest(1);
+        }
+        assertThat(folder.resolve("files").toFile().list()).hasSize(1);
+
+        Files.writeString(folder.resolve("writers/gone.as.well.deleting"), name + Archive.SPARE);
+        assertThatThrownBy(() -> backUp(undropped)).hasMessageContaining("was about to delete");
     }
 
     @Test

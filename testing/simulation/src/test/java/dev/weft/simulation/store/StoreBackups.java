@@ -33,6 +33,8 @@ import java.util.function.BooleanSupplier;
 final class StoreBackups {
     private static final TargetAddress ADDRESS = TargetAddress.of(Path.of("/backups"));
 
+    private static final String SPARE = ".spare";
+
     private record Index(int format, List<FileRef> owed) {}
 
     private final StoreWorld world;
@@ -68,7 +70,9 @@ final class StoreBackups {
         assertThat(world.counts).containsEntry("backup read back", before + 1);
         Set<String> needed = new TreeSet<>();
         indexes().forEach(index -> needed.addAll(namesOwed.get(index)));
-        assertThat(target.items.subMap("files/", "files0").keySet()).isEqualTo(needed);
+        assertThat(target.items.subMap("files/", "files0").keySet())
+                .map(name -> name.replace(SPARE, ""))
+                .hasSameElementsAs(needed);
         assertThat(target.items.subMap("writers/", "writers0").keySet()).allMatch(this::isNoticeOfAFormerMember);
     }
 
@@ -121,7 +125,7 @@ final class StoreBackups {
     private void checkAllAreWhole() {
         for (String index : indexes()) {
             for (String name : namesOwed.computeIfAbsent(index, this::checkedNames)) {
-                if (!target.items.containsKey(name)) {
+                if (saved(name) == null) {
                     throw new AssertionError(
                             "At %d ms: backup %s lacks %s".formatted(world.now() / 1_000_000, index, name));
                 }
@@ -133,10 +137,14 @@ final class StoreBackups {
         List<FileRef> owed = Json.unpack(target.items.get(index), Index.class).owed();
         owed.stream()
                 .filter(file -> !file.manifest())
-                .forEach(file -> assertThat(target.items.get(Archive.nameOf(file)))
+                .forEach(file -> assertThat(saved(Archive.nameOf(file)))
                         .as("%s in %s", file, index)
                         .isEqualTo(ledger.contents.get(file)));
         return owed.stream().map(Archive::nameOf).toList();
+    }
+
+    private byte[] saved(String name) {
+        return target.items.getOrDefault(name, target.items.get(name + SPARE));
     }
 
     private List<String> indexes() {

@@ -95,7 +95,7 @@ public final class BackupExtension implements Extension, AutoCloseable {
     @Override
     public void close() {
         janitor.close();
-        services.forEach(BackupJobs::cancelAll);
+        services.forEach(BackupJobs::breakOffAll);
         threads.shutdownNow();
     }
 }

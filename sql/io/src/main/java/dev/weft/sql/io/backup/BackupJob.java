@@ -33,6 +33,7 @@ public final class BackupJob {
     private Optional<String> markToFind = Optional.empty();
     private Optional<End> end = Optional.empty();
     private int listeners;
+    private boolean brokenOff;
     private boolean holdsListeners;
 
     BackupJob(BackupOrder order) {
@@ -63,6 +64,16 @@ public final class BackupJob {
     synchronized void cancel() {
         headway.cancel();
         notifyAll();
+    }
+
+    /** Stops the job because its gateway stops. Its user still wants it done. */
+    synchronized void breakOff() {
+        brokenOff = true;
+        cancel();
+    }
+
+    synchronized boolean isCancelledByItsUser() {
+        return headway.isCancelled() && !brokenOff;
     }
 
     /** Keeps the client's request open until the end. A restore replaces the users, so the client might not be let in again to hear of it. */

@@ -93,8 +93,8 @@ public final class BackupJobs implements WebService {
         ended.cleanUp();
     }
 
-    void cancelAll() {
-        running.values().forEach(BackupJob::cancel);
+    void breakOffAll() {
+        running.values().forEach(BackupJob::breakOff);
     }
 
     private BackupOrder orderOf(WebService.Request request) throws IOException {

@@ -142,6 +142,16 @@ final class RestoredFiles implements AutoCloseable {
         nextCheckpoint = Deadline.after(CHECKPOINT_EVERY);
     }
 
+    /** Frees the room of this try's files, and of earlier tries'. */
+    void giveUp() {
+        try {
+            catalog.update(
+                    snapshot -> Transaction.on(snapshot).deleteUnder(prefix).build());
+        } catch (ClusterException e) {
+            LOG.warn("A restore that has failed keeps its files for a day: %s", e.getMessage());
+        }
+    }
+
     /** The same place, for records that name the files of earlier tries. Taking it ends the checkpoints. */
     RestoreRules.Place guarding(RestoreRules.Place place) {
         return new RestoreRules.Place() {

@@ -12,6 +12,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
 import dev.weft.store.backup.Archive;
 import dev.weft.store.backup.Chore;
 import dev.weft.store.backup.FileDealer;
@@ -80,25 +81,33 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
         place.requireFree(Transaction.on(cluster.catalog().snapshot()));
         try (OpenLease open = store.openLease("weft restore");
                 var restored = new RestoredFiles(cluster.catalog(), store, open.lease(), listing.cluster(), what)) {
-            movers.patiently(job.headway, restored::resume);
-            Function<FileRef, Chore.Load> loadOf = file -> new Chore.Load(
-                    open.lease(),
-                    listing.copies()
-                            .getOrDefault(file.group(), CopyPlacement.table().copies()));
-            loadFiles(files, loadOf, restored);
-            writeManifests(files, loadOf, restored);
-            job.holdListeners();
-            job.headway.checkNotCancelled();
-            if (listing.hasVersions()) {
-                // A version is committed only with a majority of all members, however it was made.
-                cluster.membership().probeMajority(cluster.catalog().snapshot());
+            try {
+                movers.patiently(job.headway, restored::resume);
+                Function<FileRef, Chore.Load> loadOf = file -> new Chore.Load(
+                        open.lease(),
+                        listing.copies()
+                                .getOrDefault(
+                                        file.group(), CopyPlacement.table().copies()));
+                loadFiles(files, loadOf, restored);
+                writeManifests(files, loadOf, restored);
+                job.holdListeners();
+                job.headway.checkNotCancelled();
+                if (listing.hasVersions()) {
+                    // A version is committed only with a majority of all members, however it was made.
+                    cluster.membership().probeMajority(cluster.catalog().snapshot());
+                }
+                RestoreRules.installInTurn(
+                        cluster.catalog(),
+                        open.lease(),
+                        restored.guarding(place),
+                        adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())),
+                        () -> movers.pause(job.headway));
+            } catch (ClusterException e) {
+                if (job.isCancelledByItsUser() || StoreException.isForWantOfRoom(e)) {
+                    restored.giveUp();
+                }
+                throw e;
             }
-            RestoreRules.installInTurn(
-                    cluster.catalog(),
-                    open.lease(),
-                    restored.guarding(place),
-                    adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())),
-                    () -> movers.pause(job.headway));
         }
     }
 

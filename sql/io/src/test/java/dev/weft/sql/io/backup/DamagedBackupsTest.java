@@ -16,6 +16,7 @@ import dev.weft.store.backup.Movers;
 import dev.weft.store.backup.TargetAddress;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,16 +67,75 @@ final class DamagedBackupsTest {
     @ParameterizedTest
     @CsvSource({"1, json", "2, json", "3, json", "1, files", "2, files", "3, files"})
     void damageBlocksNoOtherBackupAndLetsNothingBeDeleted(int damaged, String kind) throws Exception {
-        byte[] bytes = Files.readAllBytes(item(damaged, kind));
-        bytes[bytes.length - 8] ^= 1;
-        Files.write(item(damaged, kind), bytes);
+        flipABit(item(damaged, kind));
 
+        checkThatOnlyOneBackupSuffers(damaged, "is damaged");
+        assertThat(backups().expire(1)).isEqualTo("Backups expired: 3; kept: 1.");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, json", "2, json", "3, json", "1, files", "2, files", "3, files"})
+    void aBackupThatLacksAHalfIsReportedAndKeptUntilThatIsBack(int damaged, String kind) throws Exception {
+        Files.move(item(damaged, kind), dir.resolve("aside"));
+
+        checkThatOnlyOneBackupSuffers(damaged, "is missing");
+
+        Files.move(dir.resolve("aside"), item(damaged, kind));
+        assertThat(restore("2020-01-0" + damaged)).isEqualTo(damaged);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
+    void aBadFileFailsOnlyTheBackupThatNeedsIt(int damaged, boolean removed) throws Exception {
+        spoil(files.get(damaged - 1), removed);
+
+        changeAndBackUp(4);
+
+        assertThat(backups().list().lines()).hasSize(4);
+        assertThat(restore("")).isEqualTo(4);
+        for (int day = 1; day <= 3; day++) {
+            String date = "2020-01-0" + day;
+            if (day == damaged) {
+                assertThatThrownBy(() -> restore(date)).hasMessageContaining("is missing or damaged");
+            } else {
+                assertThat(restore(date)).isEqualTo(day);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"weft-backups, true", "weft-backups, false", "reserve, true", "reserve, false", "writers, true"})
+    void noBackupNeedsTheOtherItems(String name, boolean removed) throws Exception {
+        spoil(dir.resolve("backup").resolve(name), removed);
+
+        for (int day = 1; day <= 3; day++) {
+            assertThat(restore("2020-01-0" + day)).isEqualTo(day);
+        }
+        changeAndBackUp(4);
+        assertThat(backups().list().lines()).hasSize(4);
+    }
+
+    private static void spoil(Path item, boolean removed) throws IOException {
+        if (removed) {
+            Files.delete(item);
+        } else {
+            Files.writeString(item, "?");
+        }
+    }
+
+    private static void flipABit(Path item) throws IOException {
+        byte[] bytes = Files.readAllBytes(item);
+        bytes[bytes.length - 8] ^= 1;
+        Files.write(item, bytes);
+    }
+
+    private void checkThatOnlyOneBackupSuffers(int damaged, String complaint) throws Exception {
         List<String> lines = backups().list().lines().toList();
         for (int day = 1; day <= 3; day++) {
             String date = "2020-01-0" + day;
             if (day == damaged) {
-                assertThat(lines.get(day - 1)).startsWith(date).contains("is damaged");
-                assertThatThrownBy(() -> restore(damaged == 3 ? "" : date)).hasMessageContaining("is damaged");
+                assertThat(lines.get(day - 1)).startsWith(date).contains(complaint);
+                assertThatThrownBy(() -> restore(damaged == 3 ? "" : date)).hasMessageContaining(complaint);
             } else {
                 assertThat(lines.get(day - 1)).contains("files: 1");
                 assertThat(restore(date)).isEqualTo(day);
@@ -84,11 +144,9 @@ final class DamagedBackupsTest {
         changeAndBackUp(4);
         assertThat(restore("")).isEqualTo(4);
         if (damaged > 1) {
-            assertThatThrownBy(() -> backups().expire(3)).hasMessageContaining("is damaged");
+            assertThatThrownBy(() -> backups().expire(3)).hasMessageContaining(complaint);
         }
         assertThat(files).allMatch(Files::exists);
-
-        assertThat(backups().expire(1)).isEqualTo("Backups expired: 3; kept: 1.");
     }
 
     private Path item(int day, String kind) {
@@ -112,8 +170,9 @@ final class DamagedBackupsTest {
     private int restore(String date) throws Exception {
         cluster.catalog()
                 .update(snapshot -> Transaction.on(snapshot).delete(KEY).build());
-        new Restores(node, store, movers, new Migration(List.of()), archive, job())
-                .restore(new BackupOrder.Restore(date, Optional.empty()));
+        FollowedRestore.run(
+                new Restores(node, store, movers, new Migration(List.of()), archive, job()),
+                new BackupOrder.Restore(date, Optional.empty()));
         return store.readAll(
                         cluster.catalog().snapshot().get(KEY, FileRef.class).orElseThrow())[0];
     }

@@ -3,17 +3,18 @@ package dev.weft.sql.io.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.store.StoreException;
 import dev.weft.store.backup.Archive;
 import dev.weft.store.backup.FolderTarget;
 import dev.weft.store.backup.Movers;
@@ -49,6 +50,7 @@ final class RestoresTest {
 
     private Archive archive;
     private Path lastFile;
+    private volatile boolean disksAreFull;
 
     @BeforeEach
     void backUpAndBreakOffARestore() throws Exception {
@@ -57,7 +59,7 @@ final class RestoresTest {
             stores.add(StoreNode.start(node, dir.resolve(node.self().id())));
             movers.add(new Movers(
                     node,
-                    stores.getLast(),
+                    fillable(stores.getLast()),
                     _ -> archive.target(),
                     Thread::startVirtualThread,
                     Thread::startVirtualThread,
@@ -109,7 +111,6 @@ final class RestoresTest {
     }
 
     @Test
-    @KnownBug(value = "failed-restore-keeps-disks-full", failsWith = "the checkpoints")
     void aCancelledRestoreGivesUpItsFiles() {
         var order = new BackupOrder.Restore("", Optional.empty());
         BackupJob job = jobOf(order);
@@ -121,20 +122,52 @@ final class RestoresTest {
     }
 
     @Test
+    void oneWhoseGatewayStopsKeepsThem() throws Exception {
+        var order = new BackupOrder.Restore("", Optional.empty());
+        BackupJob job = jobOf(order);
+        job.breakOff();
+        var restores = new Restores(
+                nodes.getFirst(), stores.getFirst(), movers.getFirst(), new Migration(List.of()), archive, job);
+
+        assertThatThrownBy(() -> restores.restore(order)).hasMessageContaining("cancelled");
+
+        assertThat(restore("")).endsWith("read: 1B).");
+    }
+
+    @Test
+    void oneThatDoesNotFitGivesThemUp() {
+        disksAreFull = true;
+
+        assertThatThrownBy(() -> restore("")).hasMessageContaining("is full");
+
+        assertThat(catalog.snapshot().scan("restore/")).isEmpty();
+    }
+
+    private Store fillable(Store store) {
+        return Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            if (disksAreFull && method.getName().equals("create")) {
+                throw new StoreException(StoreException.Reason.DISK_FULL, "The disk is full");
+            }
+            return method.invoke(store, arguments);
+        });
+    }
+
+    @Test
     void aDateThatTheTargetLacksIsRefused() {
         assertThatThrownBy(() -> restore("1999-12")).hasMessageContaining("holds no backup of 1999-12");
     }
 
     private String restore(String date) throws IOException, InterruptedException {
         var order = new BackupOrder.Restore(date, Optional.empty());
-        return new Restores(
+        return FollowedRestore.run(
+                new Restores(
                         nodes.getFirst(),
                         stores.getFirst(),
                         movers.getFirst(),
                         new Migration(List.of()),
                         archive,
-                        jobOf(order))
-                .restore(order);
+                        jobOf(order)),
+                order);
     }
 
     private BackupJob jobOf(BackupOrder.Action action) {
