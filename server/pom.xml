@@ -58,5 +58,10 @@
       <groupId>dev.weft</groupId>
       <artifactId>weft-known-bugs</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

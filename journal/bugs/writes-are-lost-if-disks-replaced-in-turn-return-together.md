@@ -6,7 +6,7 @@
 - **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `StoreNodeTest.aWriteStaysReadableWhenDisksThatWereMislaidInTurnReturnTogether`, which is expected to fail, and `StoreNodeTest.aWriteOutlivesDisksThatWereMislaidInTurnAndReturnTogether`; for the refusal, `MountGuardTest` and `MountedDiskTest`
-- **Known issue:** A node refuses to start beneath a missing mount, but only if a note or `/etc/fstab` tells it so, which a new container lacks. If nodes do take writes on empty folders, put their disks back one node at a time, and keep those folders until `weft status` shows no missing copies.
+- **Known issue:** If nodes have taken writes on other disks or empty folders, put their disks back one node at a time, and keep those folders until `weft status` shows no missing copies.
 
 **How it showed.** By reading, and then in a test. Each node restarts on an empty folder, and its copies are rebuilt before the next does. Nothing is missing, and writes go on. Then every old disk is put back at once, and what was written meanwhile cannot be read.
 The error said that the machines had lost their disks, to an operator who had just put those back, and who had no reason to keep the folders that they had run on.
@@ -29,6 +29,6 @@ All this needs a catalog that remembers the writes. If most of the gateways are 
 
 **Second look.** The argument holds, by reading: no rule can both let a cluster whose disks died in turn write with no operator, and keep those writes when every copy is taken away at once. But confirmed data still goes out of reach, against [P89](../promises.md), and naming the folders is no fix. So the bug is open again, with its old test.
 
-**The usual way in is closed.** Both moments above come too late, but there is an earlier one: the stand-in's start. A disk that is merely not mounted differs from one that was replaced in that nothing is mounted there, and [a note outside the folder](../missing-mounts.md) remembers that something was. Such a node now does not start.
+**The usual way in is closed.** Both moments above come too late, but there is an earlier one: the stand-in's start. A disk that is merely not mounted differs from one that was replaced in that nothing is mounted there, and [a note outside the folder](../missing-mounts.md) remembers that something was. Such a node now does not start. The catalog holds that note too, which covers a new container.
 
-**What is left.** An operator mounts other disks in turn and then swaps all the old ones back at once, or overrules the refusal, or runs nodes where no note survives. Every copy of the later writes is then taken away at one stroke, which the store does not promise to survive. The first test still shows that, since its disks are swapped below the guard.
+**What is left.** An operator mounts other disks in turn and then swaps all the old ones back at once, or overrules the refusal, or starts most gateways in new containers without their disks, so that neither a note nor a catalog survives. Every copy of the later writes is then taken away at one stroke, which the store does not promise to survive. The first test still shows that, since its disks are swapped below the guard.

@@ -39,13 +39,15 @@ final class ClusterJoiner {
     private final String bootId;
     private final Member self;
     private final List<Address> gateways;
+    private final JoinCondition condition;
     private final Rpc rpc;
 
-    ClusterJoiner(Identity identity, String bootId, Member self, List<Address> gateways, Rpc rpc) {
+    ClusterJoiner(Identity identity, String bootId, Member self, NodeSettings settings, Rpc rpc) {
         this.identity = identity;
         this.bootId = bootId;
         this.self = self;
-        this.gateways = gateways;
+        this.gateways = settings.gateways();
+        this.condition = settings.joinCondition();
         this.rpc = rpc;
         rpc.handle(CLUSTER_ID, _ -> identity.clusterId());
         rpc.handle(BOOT_ID, _ -> bootId);
@@ -80,6 +82,7 @@ final class ClusterJoiner {
         }
         identity.bindTo(
                 catalog.snapshot(CLUSTER_KEY).get(CLUSTER_KEY, String.class).orElseThrow());
+        condition.require(catalog, self);
         Snapshot snapshot;
         Transaction joining;
         do {

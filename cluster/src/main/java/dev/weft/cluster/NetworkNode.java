@@ -75,7 +75,7 @@ final class NetworkNode implements ClusterNode {
                     location.listenOn(location.address().rpcPort()),
                     Thread.ofVirtual().name("rpc-", 0).factory());
             Member self = describeSelf();
-            ClusterJoiner joiner = new ClusterJoiner(identity, bootId, self, settings.gateways(), rpc);
+            ClusterJoiner joiner = new ClusterJoiner(identity, bootId, self, settings, rpc);
             Liveness liveness;
             Optional<WorkerLiveness> workerLiveness = Optional.empty();
             if (location.gateway()) {

@@ -28,7 +28,8 @@ public record NodeSettings(
         int cores,
         long memoryBytes,
         Secret secret,
-        boolean encrypt) {
+        boolean encrypt,
+        JoinCondition joinCondition) {
     public static Builder builder(Path directory, List<Address> gateways, int port) {
         return new Builder(directory, gateways, port);
     }
@@ -59,6 +60,7 @@ public record NodeSettings(
         private long memoryBytes = Runtime.getRuntime().maxMemory();
         private Secret secret = Secret.NONE;
         private boolean encrypt;
+        private JoinCondition joinCondition = (_, _) -> {};
 
         private Builder(Path directory, List<Address> gateways, int port) {
             this.directory = directory;
@@ -108,6 +110,11 @@ public record NodeSettings(
             return this;
         }
 
+        public Builder joinCondition(JoinCondition joinCondition) {
+            this.joinCondition = joinCondition;
+            return this;
+        }
+
         public NodeSettings build() {
             return new NodeSettings(
                     directory,
@@ -120,7 +127,8 @@ public record NodeSettings(
                     cores,
                     memoryBytes,
                     secret,
-                    encrypt);
+                    encrypt,
+                    joinCondition);
         }
     }
 }

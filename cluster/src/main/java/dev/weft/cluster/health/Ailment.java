@@ -15,6 +15,8 @@ public enum Ailment {
     DISK_FAILING(Standing.SICK, "its disk fails or does not answer", Duty.values()),
     DISK_FULL(Standing.SICK, "its disk is full", NEW_FILES, QUERIES, TRAINING, LEADING),
     NO_LEADER(Standing.SICK, "the catalog's leader does not reach it", LEADING),
+    /** It still takes small files, the catalog's log among them. */
+    DISK_NEARLY_FULL(Standing.SICK, "its disk is nearly full", NEW_FILES, QUERIES),
     /** A new leader costs every job an attempt, and a client must not be able to cause that with stuck queries. */
     QUERIES_STUCK(Standing.SICK, "all its threads for queries are stuck", QUERIES),
     PAUSES(Standing.SICK, "it keeps falling silent", Duty.values()),

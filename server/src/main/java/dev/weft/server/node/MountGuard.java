@@ -5,8 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import dev.weft.cluster.JoinCondition;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
 import dev.weft.server.cli.CommandException;
 import dev.weft.store.node.StoreFolder;
 import io.airlift.log.Logger;
@@ -23,18 +28,31 @@ import java.util.Optional;
  * then hides. A disk that was replaced is mounted, so its node rejoins.
  *
  * <p>The folder cannot tell the two apart, so each start notes elsewhere on the machine which mount points the folder lay
- * under. For a new node, {@code /etc/fstab} tells too.
+ * under. For a new node, {@code /etc/fstab} tells too. A new container has neither, so the catalog holds the note as well.
  */
-final class MountGuard {
+final class MountGuard implements JoinCondition {
     private static final Logger LOG = Logger.get(MountGuard.class);
     private static final int FORMAT = 1;
+    private static final String PREFIX = "cluster/mount/";
+
+    /** The file by which an operator says that the node is to do without its disk. It holds for one start. */
+    private static final String WAIVER = "without-disk";
 
     /** The mount points are those of the node's folder and of its store, which may have a disk of its own. */
-    private record Note(int format, String folder, String mountPoint, String storeMountPoint) {}
+    private record Note(int format, String folder, String mountPoint, String storeMountPoint) {
+        boolean namesAMount() {
+            return !Path.of(mountPoint).equals(Mounts.ROOT)
+                    || !Path.of(storeMountPoint).equals(Mounts.ROOT);
+        }
+    }
+
+    /** The note of the last node that started at an address. It counts while that node is a member. */
+    private record SharedNote(String node, Note note) {}
 
     private final Path directory;
     private final Mounts mounts;
     private final List<Path> notes;
+    private volatile boolean admitted;
 
     /** @param places the folders in which a note may be kept, the best first */
     MountGuard(Path directory, Mounts mounts, List<Path> places) {
@@ -72,23 +90,44 @@ final class MountGuard {
     void check(boolean newNode) {
         Path store = StoreFolder.in(directory);
         for (Path file : notes) {
-            read(file).ifPresent(note -> {
-                requireMounted(directory, Path.of(note.mountPoint()), "delete " + file);
-                requireMounted(store, Path.of(note.storeMountPoint()), "delete " + file);
-            });
+            read(file).ifPresent(this::requireMounted);
         }
         if (newNode) {
             mounts.expected().forEach(expected -> requireMounted(store, expected, "take it out of /etc/fstab"));
         }
     }
 
+    /** Checks the catalog's note of this address, and then replaces it. */
+    @Override
+    public void require(Catalog catalog, Member self) {
+        String key = PREFIX + self.address();
+        Snapshot snapshot = catalog.snapshot(key);
+        Optional<SharedNote> earlier = snapshot.get(key, SharedNote.class);
+        if (!admitted) {
+            earlier.filter(last -> Member.in(catalog.snapshot(Member.key(last.node())), last.node())
+                            .isPresent())
+                    .ifPresent(last -> requireMounted(last.note()));
+            admitted = true;
+        }
+        var now = new SharedNote(self.id(), currentNote());
+        if (earlier.map(last -> !last.equals(now)).orElse(now.note().namesAMount())) {
+            catalog.commit(Transaction.on(snapshot).put(key, now).build());
+        }
+    }
+
+    private Note currentNote() {
+        return new Note(
+                FORMAT,
+                Mounts.real(directory).toString(),
+                mounts.holding(directory).toString(),
+                mounts.holding(StoreFolder.in(directory)).toString());
+    }
+
     /** Notes where the folder lies now. A node that finds no place for that goes on without. */
     void note() {
-        Path mountPoint = mounts.holding(directory);
-        Path storeMountPoint = mounts.holding(StoreFolder.in(directory));
-        var note =
-                new Note(FORMAT, Mounts.real(directory).toString(), mountPoint.toString(), storeMountPoint.toString());
-        boolean wanted = !mountPoint.equals(Mounts.ROOT) || !storeMountPoint.equals(Mounts.ROOT);
+        Note note = currentNote();
+        Path mountPoint = Path.of(note.mountPoint());
+        boolean wanted = note.namesAMount();
         for (Path file : notes) {
             // A note on the disk itself would be away just when it is needed.
             boolean outside =
@@ -106,6 +145,19 @@ final class MountGuard {
         }
         if (wanted) {
             LOG.info("There is no place outside %s to note that it is a mount point; tried %s", mountPoint, notes);
+        }
+        try {
+            Files.deleteIfExists(directory.resolve(WAIVER));
+        } catch (IOException e) {
+            LOG.warn("Delete %s, or a missing disk will not be noticed: %s", directory.resolve(WAIVER), e);
+        }
+    }
+
+    private void requireMounted(Note note) {
+        Path waiver = directory.resolve(WAIVER);
+        if (!Files.exists(waiver)) {
+            requireMounted(directory, Path.of(note.mountPoint()), "create the file " + waiver);
+            requireMounted(StoreFolder.in(directory), Path.of(note.storeMountPoint()), "create the file " + waiver);
         }
     }
 

@@ -111,15 +111,18 @@ public final class NodeCommand implements Callable<Integer> {
         }
         var resources =
                 new NodeResources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
+        MountGuard mountGuard = MountGuard.of(dir.toAbsolutePath());
         NodeSettings settings = settings()
+                .joinCondition(mountGuard)
                 .cores(resources.threads())
                 .memoryBytes(resources.memoryBytes())
                 .build();
         PrintStream terminal = System.err;
         Duration keptFor = Retention.of(retention);
-        MountGuard.of(settings.directory()).check(settings.describeANewNode());
+        mountGuard.check(settings.describeANewNode());
         PrivateFolder.claim(settings.directory());
         StartingRoom.make(settings.directory());
+        StartingBallast.dropIfNeeded(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
         FullHeapExit.endsTheProcess();
 
@@ -130,6 +133,7 @@ public final class NodeCommand implements Callable<Integer> {
         try {
             Node node = Node.start(settings, resources, securityOptions, keptFor);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+            StartingBallast.takeOnIfThereIsRoom(settings.directory());
             terminal.println(SERVING + node.address() + "; the log is " + log);
         } catch (RuntimeException e) {
             Logger.get(NodeCommand.class).error(e, "The node could not start");

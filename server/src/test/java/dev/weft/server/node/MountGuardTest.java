@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Member;
+import dev.weft.testkit.MemoryCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,7 +47,7 @@ final class MountGuardTest {
 
         assertThatThrownBy(() -> guard(node).check(EMPTY))
                 .hasMessageContaining("is not mounted at " + disk)
-                .hasMessageEndingWith("delete " + note);
+                .hasMessageEndingWith("create the file " + node.resolve("without-disk"));
         assertThatThrownBy(() -> guard(node).check(WITH_A_NODE))
                 .as("the folder from which the disk was filled")
                 .hasMessageContaining("is not mounted");
@@ -108,6 +113,41 @@ final class MountGuardTest {
 
         Files.writeString(onlyNote(), "{\"format\": 1, \"nodeI");
         assertStarts(guard(disk), EMPTY);
+    }
+
+    @Test
+    void withoutANoteTheCatalogTellsWhileTheNodeIsAMember() {
+        var cluster = new MemoryCluster();
+        Catalog catalog = cluster.catalog();
+        Member member = cluster.addNode().self();
+        guard(disk, disk).require(catalog, member);
+
+        assertThatThrownBy(() -> guard(disk).require(catalog, member))
+                .hasMessageContaining("is not mounted at " + disk);
+        guard(disk, disk).require(catalog, member);
+
+        catalog.update(snapshot ->
+                Transaction.on(snapshot).delete(Member.key(member.id())).build());
+        assertThatCode(() -> guard(disk).require(catalog, member)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void anOperatorsFileOverrulesBothNotesOnce() throws IOException {
+        var cluster = new MemoryCluster();
+        Member member = cluster.addNode().self();
+        Consumer<MountGuard> start = guard -> {
+            guard.check(EMPTY);
+            guard.require(cluster.catalog(), member);
+            guard.note();
+        };
+        start.accept(guard(disk, disk));
+
+        Files.createFile(disk.resolve("without-disk"));
+        start.accept(guard(disk));
+        start.accept(guard(disk));
+
+        start.accept(guard(disk, disk));
+        assertThatThrownBy(() -> start.accept(guard(disk))).hasMessageContaining("is not mounted");
     }
 
     private Path onlyNote() throws IOException {

@@ -46,6 +46,7 @@ public final class LocalCopies {
     private final Set<FileRef> damaged = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong drafts = new AtomicLong();
+    private final AtomicLong refusals = new AtomicLong();
     private final AtomicLong losses = new AtomicLong();
 
     public LocalCopies(Disk disk, String machine) {
@@ -120,6 +121,11 @@ public final class LocalCopies {
     /** How many copies have been found bad or gone since the start. */
     public long losses() {
         return losses.get();
+    }
+
+    /** How many writes have failed for want of room since the start. */
+    public long refusals() {
+        return refusals.get();
     }
 
     /** Fills the buffer with verified bytes from a copy that is known here, or leaves its position alone and returns false. */
@@ -260,6 +266,7 @@ public final class LocalCopies {
     StoreException explain(IOException cause) {
         String message = String.valueOf(cause.getMessage());
         if (isForWantOfRoom(cause)) {
+            refusals.incrementAndGet();
             return new StoreException(Reason.DISK_FULL, "The disk of machine %s is full".formatted(machine), cause);
         }
         if (cause instanceof ClosedByInterruptException) {

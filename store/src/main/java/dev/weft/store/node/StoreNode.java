@@ -155,6 +155,9 @@ public final class StoreNode implements Store {
     public static Store start(ClusterNode cluster, StoreFolder folder) {
         var node = new StoreNode(
                 cluster, folder.kept(), Thread::startVirtualThread, diskThreads(), GroupSize.USUAL, new SecureRandom());
+        var cramped = new CrampedDisk(node.copies, cluster.clock());
+        cluster.membership().observations().watch(cramped::trouble);
+        node.threads.add(new PeriodicTask("room", Duration.ofMillis(250), cramped::look).start(cluster.clock()));
         node.periodicTasks.forEach(task -> node.threads.add(task.start(cluster.clock())));
         return node;
     }

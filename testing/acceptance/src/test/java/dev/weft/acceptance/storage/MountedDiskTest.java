@@ -8,7 +8,6 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.PortRange;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +74,8 @@ final class MountedDiskTest {
 
         inside("umount", "--lazy", disk.toString()).orThrow();
         Command refused = start();
-        assertThat(refused.err()).contains("is not mounted at " + disk, "If it is gone for good", "delete " + dir);
+        assertThat(refused.err())
+                .contains("is not mounted at " + disk, "If it is gone for good", "create the file " + disk);
         assertThat(disk.resolve("node-0/cluster")).doesNotExist();
 
         mountAnEmptyDisk();
@@ -106,9 +106,43 @@ final class MountedDiskTest {
         }
     }
 
+    @Test
+    void aGatewayStartsOnAFullDiskThatHasNoKeptFiles() throws IOException {
+        makeAUsersNamespace();
+        mountAnEmptyDisk();
+        start().orThrow();
+        try (Sql sql = connect()) {
+            sql.execute("CREATE TABLE t AS SELECT 7 AS x");
+        }
+        local("stop").orThrow();
+        shell("rm -rf \"$0/node-0/jvm-temp\"; cat /dev/zero > \"$0/filler\" || truncate -s -16K \"$0/filler\"");
+
+        start().orThrow();
+
+        try (Sql sql = connect()) {
+            assertThat(sql.longValue("SELECT x FROM t")).isEqualTo(7);
+            sql.execute("DROP TABLE t");
+        }
+    }
+
+    /** A container that is made anew has lost the note that its node left on the machine. */
+    @Test
+    void theCatalogKeepsANodeFromJoiningWithoutItsDisk() throws IOException {
+        makeAUsersNamespace();
+        shell("mkdir \"$0/node-1\"; mount -t tmpfs -o size=1g none \"$0/node-1\"");
+        String[] start = {"start", "--nodes=2", "--memory=1800M", "--port=" + ports.first()};
+        local(start).orThrow();
+        local("stop").orThrow();
+        shell("umount --lazy \"$0/node-1\"; rm -r \"$0/../state\"");
+
+        assertThat(local(start).err()).contains("is not mounted at " + disk.resolve("node-1"));
+
+        Files.createFile(disk.resolve("node-1/without-disk"));
+        local(start).orThrow();
+    }
+
     /** Two megabytes above its reserve is where a disk that Weft has filled comes to rest. */
     @Test
-    @KnownBug(value = "nearly-full-disk-fails-large-writes", failsWith = "The disk of machine")
     void aLargeWriteAvoidsANearlyFullDisk() throws IOException {
         makeAUsersNamespace();
         shell("mkdir \"$0/node-3\"; mount -t tmpfs -o size=1g none \"$0/node-3\"");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A statement gets its answer, or an error that says what is wrong with it. */
