@@ -53,7 +53,7 @@ public final class ValuesMends {
             cure = "The rows are computed as an array, which is unnested",
             test = "unusual")
     @Mend("sql/planner/RelationPlanner.visitValues")
-    public static Object planSubqueries(MethodHandle original, Object planner, Values values, Void context)
+    public static Object planSubqueries(MethodHandle original, Object planner, Values values, Object context)
             throws Throwable {
         List<Expression> asking = rowsWithSubqueries(values);
         if (asking.isEmpty()) {

@@ -20,6 +20,7 @@ import jakarta.ws.rs.core.Response;
 import java.net.URI;
 import java.time.Duration;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -51,7 +52,7 @@ public final class LastReplies implements ContainerRequestFilter, ContainerRespo
     private record Owed(URI address, QueryResults reply, Progress progress) {
         int bytes() {
             return REPLY_BYTES * (1 + reply.getWarnings().size())
-                    + reply.getColumns().stream()
+                    + Objects.requireNonNull(reply.getColumns()).stream()
                             .mapToInt(column -> COLUMN_BYTES
                                     + column.getName().length()
                                     + 16 * column.getType().length())

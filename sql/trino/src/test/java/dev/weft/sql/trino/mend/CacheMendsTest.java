@@ -42,7 +42,7 @@ final class CacheMendsTest {
         Callable<String> loader = () -> {
             Thread waiting = Thread.ofPlatform().start(other);
             while (!(LockSupport.getBlocker(waiting) instanceof Future)) {
-                Thread.yield();
+                Thread.onSpinWait();
             }
             throw failure;
         };
