@@ -35,10 +35,10 @@ final class OutputStars {
     private final List<String> stored;
 
     /** For each star, whether the result has its columns' names. In a later branch of a union, they only have their places. */
-    private final Map<AllColumns, Boolean> stars = new IdentityHashMap<>();
+    private final IdentityHashMap<AllColumns, Boolean> stars = new IdentityHashMap<>();
 
     private final Set<WithQuery> followed = Sets.newIdentityHashSet();
-    private final Map<WithQuery, Map<String, WithQuery>> visibleIn = new IdentityHashMap<>();
+    private final IdentityHashMap<WithQuery, Map<String, WithQuery>> visibleIn = new IdentityHashMap<>();
     private final Set<String> knownAsNew = new HashSet<>();
 
     private OutputStars(List<ViewColumn> columns) {
