@@ -121,6 +121,13 @@ The counts below are from before the last rule, by which a forked voter counts o
 | A restarted witness vouches for nobody | 48 of 1,500 in which witnesses get old disks |
 | The witnesses promise a term at a restart | None of 65,000, so the test writes that order out |
 
+### Racks, bad disks, recoveries and the jury
+
+The model later gained racks, slow and failed disks under the seats, and `weft recover` with the product's `Survivors`. A recovery may lose only what no running gateway has, and every stop must end with one.
+Runs of 70,000 found [two needless stops](bugs/two-branches-stopped-the-catalog-though-one-was-committed.md) and [a loss in our first fix of recoveries](bugs/recovery-can-take-an-unconfirmed-branch.md).
+With those mended, 70,000 of the old kind passed, of which 95 needed the operator, and so did 70,000 of the new. The referee still excuses such a stop by the old rule of thumb, and not by a proof that serving could lose a change.
+`JurySimulationTest` is a smaller model, in which a round takes no time and at most two workers' disks fail. It passed 70,000 schedules.
+
 ## The second reader
 
 Someone who had not written this checked the arguments, and tried the build. They agreed that gateways alone cannot do better. They did not agree

@@ -127,9 +127,12 @@ public interface Catalog {
      */
     boolean isLeader();
 
-    /** On a gateway, for how long it has known no leader. Elsewhere it is zero. */
-    default Duration timeWithoutLeader() {
-        return Duration.ZERO;
+    /**
+     * Whether this gateway has known no leader for so long that writes wait no more. Each waits on one of the engine's few
+     * threads, so their waits would add up.
+     */
+    default boolean isInLongOutage() {
+        return false;
     }
 
     /** On a gateway that takes part in the catalog, how many gateways have a vote. Elsewhere it is zero. */

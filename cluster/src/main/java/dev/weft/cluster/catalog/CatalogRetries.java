@@ -14,6 +14,8 @@ public final class CatalogRetries {
     /** How long a call waits for disks that are slow. One that takes longer counts as failed. */
     public static final Duration SLOW_DISK_PATIENCE = Duration.ofSeconds(30);
 
+    public static final String NO_MAJORITY = "The catalog is unavailable, because no majority of the gateways answers";
+
     private static final Duration PAUSE = Duration.ofMillis(40);
 
     private CatalogRetries() {}
@@ -24,7 +26,11 @@ public final class CatalogRetries {
     }
 
     public static <T> T repeat(Attempt<T> attempt) {
-        Deadline deadline = Deadline.after(PATIENCE);
+        return repeat(PATIENCE, attempt);
+    }
+
+    public static <T> T repeat(Duration patience, Attempt<T> attempt) {
+        Deadline deadline = Deadline.after(patience);
         try {
             while (true) {
                 try {
@@ -32,10 +38,7 @@ public final class CatalogRetries {
                 } catch (ClusterException e) {
                     Thread.sleep(PAUSE);
                     if (deadline.passed()) {
-                        throw new CatalogUnavailable(
-                                "The catalog is unavailable, because no majority of the gateways answers; try again"
-                                        + reasonIn(e),
-                                e);
+                        throw new CatalogUnavailable(NO_MAJORITY + "; try again" + reasonIn(e), e);
                     }
                 }
             }

@@ -65,6 +65,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** How long the leader waits for its disks before it says that they are slow, which is within {@link Leadership#TIMEOUT}. */
     private static final Duration SUBMIT_WAIT = Duration.ofSeconds(1);
 
+    /** A wait that begins just before this, and those of a listing behind it, end within the 40 s that are promised. */
+    private static final Duration LONG_OUTAGE = Duration.ofSeconds(20);
+
     private record Leaving(Address leaver, Set<Address> staying) {}
 
     private final Address self;
@@ -171,8 +174,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         while (true) {
             Optional<TransactionOutcome> decided;
             try {
-                decided =
-                        CatalogRetries.repeat(deadline -> decide(transaction.requestId(), encoded, underWay, deadline));
+                decided = CatalogRetries.repeat(
+                        isInLongOutage() ? Duration.ZERO : CatalogRetries.PATIENCE,
+                        deadline -> decide(transaction.requestId(), encoded, underWay, deadline));
             } catch (CatalogUnavailable e) {
                 if (underWayUntil.get().passed()
                         || patience.passed()
@@ -335,8 +339,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
-    public Duration timeWithoutLeader() {
-        return supervisor.timeWithoutLeader();
+    public boolean isInLongOutage() {
+        return supervisor.timeWithoutLeader().compareTo(LONG_OUTAGE) > 0;
     }
 
     @Override

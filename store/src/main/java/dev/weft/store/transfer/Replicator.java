@@ -100,7 +100,9 @@ public final class Replicator {
                 }
                 deadline = deadline == null ? Deadline.after(PATIENCE, cluster.clock()) : deadline;
                 if (choice.isEmpty()) {
-                    if (deadline.passed() || (!full.isEmpty() && avoided.equals(full))) {
+                    if (deadline.passed()
+                            || cluster.catalog().isInLongOutage()
+                            || (!full.isEmpty() && avoided.equals(full))) {
                         break;
                     }
                     avoided.retainAll(full);

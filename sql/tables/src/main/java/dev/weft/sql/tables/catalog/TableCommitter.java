@@ -7,6 +7,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.TooManyConflicts;
@@ -48,9 +49,6 @@ public final class TableCommitter {
     /** How long to wait for a majority, which covers an election or a gateway's restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    /** No attempt begins later in an outage, so that the last has failed well within the 40 s that are promised. */
-    private static final Duration OUTAGE_MAX = Duration.ofSeconds(27);
-
     private static final int MERGE_ATTEMPTS = 3;
     private static final Predicate<ManifestEntry> UNFINISHED = entry -> entry.unfinished() > 0;
 
@@ -71,7 +69,7 @@ public final class TableCommitter {
 
     /** Applies a rule exactly once, or fails saying whether it may have been applied. */
     public void apply(Consumer<Transaction.Builder> rule) {
-        apply(endOfPatience(), rule);
+        apply(Deadline.after(PATIENCE), rule);
     }
 
     private void apply(Deadline deadline, Consumer<Transaction.Builder> rule) {
@@ -236,7 +234,7 @@ public final class TableCommitter {
 
     private void commit(SchemaTableName name, Table seen, TreeWriter writer, Edit edit) {
         // Those who queue behind a commit that waits for a majority are waiting for it too.
-        Deadline deadline = endOfPatience();
+        Deadline deadline = Deadline.after(PATIENCE);
         Runnable endTurn = awaitTurn(turns.get(seen.id()), deadline);
         try (PinnedSnapshot pin = patiently(deadline, store::pin)) {
             Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
@@ -253,12 +251,6 @@ public final class TableCommitter {
         } finally {
             endTurn.run();
         }
-    }
-
-    /** A statement that has queued or worked through a part of an outage waits only for the rest. */
-    private Deadline endOfPatience() {
-        Duration outage = catalog.timeWithoutLeader();
-        return Deadline.after(outage.isZero() ? PATIENCE : OUTAGE_MAX.minus(outage));
     }
 
     private static TrinoException conflict(SchemaTableName name) {
@@ -397,9 +389,12 @@ public final class TableCommitter {
      * Repeats a call to the catalog through an outage. The statement's work is done by now, so it waits longer than
      * others for a majority of the gateways.
      */
-    private static <T> T patiently(Deadline deadline, Supplier<T> call) {
+    private <T> T patiently(Deadline deadline, Supplier<T> call) {
         while (true) {
             try {
+                if (catalog.isInLongOutage()) {
+                    throw WeftError.ofCommand(new CatalogUnavailable(CatalogRetries.NO_MAJORITY));
+                }
                 return call.get();
             } catch (TooManyConflicts e) {
                 throw new TrinoException(TRANSACTION_CONFLICT, e.getMessage(), e);

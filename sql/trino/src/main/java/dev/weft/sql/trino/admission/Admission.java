@@ -313,6 +313,7 @@ public final class Admission {
         }
         try {
             if (!ticket.turn().get(WAIT_MINUTES_MAX, TimeUnit.MINUTES)) {
+                throwVerdict(id);
                 throw lineIsFull(lane);
             }
         } catch (TimeoutException | ExecutionException e) {
@@ -424,12 +425,16 @@ public final class Admission {
         statement.silentRounds++;
         statement.idleRounds = cpuMillis >= 0 && cpuMillis == statement.cpuMillis ? statement.idleRounds + 1 : 0;
         statement.cpuMillis = cpuMillis;
+        if (statement.query.isEmpty() || statement.waitsForSlot()) {
+            statement.waitingRounds++;
+        }
         if (statement.query.isEmpty() && statement.silentRounds >= ABANDONED_ROUNDS) {
             abandon(statement);
-        } else if (statement.query.isEmpty() && ++statement.waitingRounds == WAITING_ROUNDS_MAX) {
+        } else if (statement.query.isEmpty() && statement.waitingRounds == WAITING_ROUNDS_MAX) {
             stop(statement, refusal("Waited two minutes behind other " + statement.lane.description));
         } else if (statement.waitsForSlot() && Math.min(statement.waitingRounds, leaderlessRounds) >= OUTAGE_ROUNDS) {
-            stop(statement, WeftError.CATALOG_UNAVAILABLE.withoutRestart(NO_MAJORITY, null));
+            statement.verdict = WeftError.CATALOG_UNAVAILABLE.withoutRestart(NO_MAJORITY, null);
+            leaveLane(statement);
         } else {
             boolean waitsForItsClient = statement.idleRounds >= ROUNDS_A_SECOND
                     && statement.query.filter(Admission::hasStarted).isPresent();

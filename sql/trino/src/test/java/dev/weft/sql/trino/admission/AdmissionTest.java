@@ -11,6 +11,7 @@ import dev.weft.testkit.MemoryCluster;
 import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryState;
 import io.trino.spi.QueryId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -108,6 +109,29 @@ final class AdmissionTest {
         await(() -> running.get() == 12 && admission.waiting() == 48);
         assertThat(admission.refusals()).isZero();
         users.forEach(Thread::interrupt);
+    }
+
+    @Test
+    @Timeout(60)
+    void statementsThatHaveBeenPlannedDoNotWaitThroughAnOutageEither() {
+        List<CompletableFuture<Void>> scans = new ArrayList<>();
+        for (QueryId id : listings) {
+            admission.register(admission.open(id.toString(), 0), id);
+            admission.track(Reflection.newProxy(
+                    DispatchQuery.class, (_, method, _) -> method.getName().equals("getQueryId") ? id : null));
+            scans.add(CompletableFuture.runAsync(() -> admission.awaitScanLane(id), Thread::startVirtualThread));
+        }
+        await(() -> admission.waiting() == 32);
+
+        leader = Optional.empty();
+        sweep(Admission.OUTAGE_ROUNDS);
+
+        assertThat(admission.waiting()).isZero();
+        assertThat(scans.stream()
+                        .map(scan -> scan.handle((_, failure) -> String.valueOf(failure))
+                                .join()))
+                .filteredOn(outcome -> outcome.contains("The catalog is unavailable"))
+                .hasSize(32);
     }
 
     private static void await(BooleanSupplier condition) {
