@@ -1,15 +1,16 @@
 package dev.weft.cluster.raft;
 
-import com.google.common.collect.Comparators;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -34,12 +35,12 @@ final class ReadIndex {
         private final Replica replica;
         private final long term;
         private final AtomicLong index;
-        private final AtomicReference<Hearing.Need> hearing;
+        private final Set<Hearing.Need> needs = ConcurrentHashMap.newKeySet();
 
         Round(Replica replica, LogPosition lastCommit) {
             this.replica = replica;
             this.term = lastCommit.term();
-            this.hearing = new AtomicReference<>(replica.neededHearing());
+            needs.add(replica.neededHearing());
             this.index = new AtomicLong(lastCommit.index());
         }
 
@@ -64,7 +65,7 @@ final class ReadIndex {
             if (index.get() <= replica.log().commitIndex()) {
                 replica.holdUp().quorumWasMet();
             }
-            return new Lead(new LogPosition(term, index.get()), hearing.get());
+            return new Lead(new LogPosition(term, index.get()), Collections.max(needs));
         }
 
         private void ask(Address other, Poll poll) {
@@ -77,7 +78,7 @@ final class ReadIndex {
                                         .array(),
                                 Loyalty.class));
                 replica.heardAsLeader(term, loyalty.last());
-                hearing.accumulateAndGet(loyalty.hearing(), Comparators::max);
+                needs.add(loyalty.hearing());
                 if (loyalty.upholds(term, replica.log())) {
                     index.accumulateAndGet(loyalty.mayHaveConfirmed(term), Math::max);
                     poll.supportedBy(other, true);
