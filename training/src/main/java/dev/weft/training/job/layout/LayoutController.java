@@ -1,5 +1,7 @@
 package dev.weft.training.job.layout;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.planner.layout.ArithmeticProfile;
@@ -10,6 +12,7 @@ import dev.weft.training.job.protocol.Seating;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import io.airlift.log.Logger;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,7 +104,7 @@ public final class LayoutController {
                         .or(() -> rebalance(attemptLayout, forecast, secondsLeft, now)));
     }
 
-    /** Leaves the nodes that are no longer trusted, if the job can do without them. Otherwise it looks at newcomers and laggards. */
+    /** Leaves the nodes that are no longer trusted, if the job can do without them. Otherwise it looks at newcomers, spares and laggards. */
     public Optional<Advice> reconsider(
             AttemptLayout attemptLayout, List<NodeProcessId> trusted, double secondsLeft, long now) {
         if (attemptLayout.isEnding()) {
@@ -113,7 +116,7 @@ public final class LayoutController {
                 return new Reassign("a node is sick, or is to be away");
             });
         }
-        speeds.measureAgain(laggardsDue(attemptLayout, trusted, speedsFor(attemptLayout.model), now));
+        measureLaggardsAndSpares(attemptLayout, trusted, now);
         Optional<NodeAssignment> larger = clusterPlanner.larger(
                 job,
                 attemptLayout.model,
@@ -130,6 +133,19 @@ public final class LayoutController {
         larger.ifPresentOrElse(
                 next -> attemptLayout.giveWayTo(next, trusted), () -> attemptLayout.keepDespite(trusted));
         return larger.map(_ -> new Reassign("more nodes are up"));
+    }
+
+    /** A spare shows no speed, so a moment's slowness would otherwise keep it out of every later plan. */
+    private void measureLaggardsAndSpares(AttemptLayout attemptLayout, List<NodeProcessId> trusted, long now) {
+        Set<String> atWork = attemptLayout.assignment().workers().stream()
+                .map(NodeProcessId::id)
+                .collect(toSet());
+        Set<String> due = new HashSet<>(laggardsDue(attemptLayout, trusted, speedsFor(attemptLayout.model), now));
+        trusted.stream()
+                .map(NodeProcessId::id)
+                .filter(node -> !atWork.contains(node) && evictionBudget.isDue(node, now))
+                .forEach(due::add);
+        speeds.measureAgain(due, atWork);
     }
 
     private Optional<NodeAssignment> successor(AttemptLayout attemptLayout, List<NodeProcessId> offered) {

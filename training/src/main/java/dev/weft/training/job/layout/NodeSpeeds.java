@@ -1,5 +1,7 @@
 package dev.weft.training.job.layout;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Maps;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
@@ -8,6 +10,7 @@ import dev.weft.cluster.rpc.RpcException;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.OperandKind;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,19 +72,28 @@ final class NodeSpeeds {
 
     /**
      * Takes new readings. Nodes that were left out keep their old one, so that they stay out until they are measured
-     * again.
+     * again. Those that are no longer members lose theirs, which would otherwise come to decide what is typical.
      */
     synchronized void learn(Map<String, Double> shown) {
         Map<String, Double> learned = new HashMap<>(byNode);
         learned.putAll(shown);
+        learned.keySet()
+                .retainAll(
+                        cluster.membership().members().stream().map(Member::id).collect(toSet()));
         byNode = Map.copyOf(learned);
     }
 
-    /** Measures some laggards again. Those that have recovered get a new reading. */
-    void measureAgain(List<String> laggards) {
-        double usual = median(byNode);
-        Map<String, Double> recovered =
-                Maps.filterValues(measure(laggards::contains), flops -> flops >= RECOVERED * usual);
+    /**
+     * Measures again those of some nodes that count as slower than the ones at work. Those that have recovered get a new
+     * reading. The old readings of nodes that are left out set no standard, since they may be most of all there are.
+     */
+    void measureAgain(Collection<String> nodes, Collection<String> atWork) {
+        Map<String, Double> readings = byNode;
+        double typical = median(readings);
+        double usual = median(Maps.toMap(atWork, node -> readings.getOrDefault(node, typical)));
+        Map<String, Double> recovered = Maps.filterValues(
+                measure(node -> nodes.contains(node) && readings.getOrDefault(node, typical) < usual),
+                flops -> flops >= RECOVERED * usual);
         learn(Maps.transformValues(recovered, flops -> Math.min(usual, flops)));
     }
 

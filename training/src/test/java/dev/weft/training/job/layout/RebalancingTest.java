@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.executor.WorkCounters;
+import dev.weft.language.ExtraInputs;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
 import dev.weft.planner.cost.NodeLoad;
@@ -65,6 +66,35 @@ final class RebalancingTest {
                     new SourceQuery("SELECT 1", "weft", "main", "test"),
                     Optional.empty()),
             new Model.Inputs(new FileRef(new FileId(1, 1), 0, 4, 0, false), 1024, 10, 10, 0));
+
+    /** A model for which a slow node is more of a burden than a help. */
+    private static final Model SMALL_MODEL = new Model(
+            "m",
+            "id",
+            Instant.EPOCH,
+            ModelDefinition.of(
+                    Map.ofEntries(
+                            Map.entry("label", "y"),
+                            Map.entry("hidden", List.of(1024L, 512L, 256L)),
+                            Map.entry("batch_size", 4096L),
+                            Map.entry("precision", "int8"),
+                            Map.entry("embed", List.of("customer", "lane")),
+                            Map.entry("embedding_size", 32L)),
+                    MODEL.definition().source(),
+                    Optional.empty()),
+            new Model.Inputs(
+                    MODEL.inputs().encoding(),
+                    64,
+                    2,
+                    500_000,
+                    0,
+                    new ExtraInputs(
+                            List.of(
+                                    new ExtraInputs.Keys(Optional.of("customer"), 25_000),
+                                    new ExtraInputs.Keys(Optional.of("lane"), 50_000)),
+                            List.of()),
+                    0));
+
     private static final Job JOB = jobOn(0);
 
     private final MemoryCluster cluster = new MemoryCluster();
@@ -85,9 +115,10 @@ final class RebalancingTest {
     @Test
     void aNodeIsMeasuredWithTheOperandsOfTheJob() {
         String id = nodes.getLast().self().id();
-        speeds.learn(Map.of(id, FLOPS / 1.5));
-        assertThat(speeds.of(0, OperandKind.INTEGERS)).containsEntry(id, FLOPS / 1.5);
-        speeds.measureAgain(List.of(id));
+        String atWork = nodes.getFirst().self().id();
+        speeds.learn(Map.of(id, FLOPS / 10, atWork, FLOPS / 1.5));
+        assertThat(speeds.of(0, OperandKind.INTEGERS)).containsEntry(id, FLOPS / 10);
+        speeds.measureAgain(List.of(id), List.of(atWork));
         assertThat(speeds.of(0, OperandKind.INTEGERS)).containsEntry(id, FLOPS / 2);
     }
 
@@ -280,6 +311,45 @@ final class RebalancingTest {
                 .isEmpty();
         idleFlops = FLOPS;
         assertThat(takeIn(second, 120_000).workers()).contains(laggard);
+    }
+
+    @Test
+    void aNodeThatWasSlowAsItLeftIsTakenBackOnceItHasRecovered() {
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
+        AttemptLayout first = layoutController.assign(SMALL_MODEL, -1, all, List.of(), Optional.empty());
+        NodeProcessId slow = first.assignment().workers().get(SLOW);
+        new Run(first, SLOW).iterate(200, 3.1);
+        assertThat(layoutController.review(first, HOUR, 0).filter(LayoutController.Reassign.class::isInstance))
+                .isEmpty();
+        List<NodeProcessId> others =
+                all.stream().filter(node -> !node.equals(slow)).toList();
+        AttemptLayout second = layoutController.assign(SMALL_MODEL, -1, others, List.of(), Optional.of(first));
+
+        // With integers the nodes read half of this.
+        idleFlops = 2 * FLOPS / 3;
+        assertThat(layoutController.reconsider(second, all, HOUR, 60_000)).isEmpty();
+        idleFlops = 2 * FLOPS;
+        assertThat(layoutController.reconsider(second, all, HOUR, 120_000)).isPresent();
+    }
+
+    @Test
+    void sparesThatOutnumberTheNodesAtWorkAreNotHeldToTheirOwnOldSpeed() {
+        List<String> ids = nodes.stream().map(node -> node.self().id()).toList();
+        speeds.learn(Map.of(ids.get(0), FLOPS, ids.get(1), FLOPS / 5, ids.get(2), FLOPS / 5));
+
+        speeds.measureAgain(ids.subList(1, NODES), ids.subList(0, 1));
+
+        assertThat(speeds.of(0, OperandKind.FLOATS).values()).hasSize(NODES).containsOnly(FLOPS);
+    }
+
+    @Test
+    void theSpeedOfAFormerMemberIsForgotten() {
+        String member = nodes.getFirst().self().id();
+
+        speeds.learn(Map.of(member, FLOPS, "replaced", FLOPS / 5));
+
+        assertThat(speeds.of(0, OperandKind.FLOATS)).containsOnlyKeys(member);
     }
 
     @Test
