@@ -1,5 +1,6 @@
 package dev.weft.cluster.rpc;
 
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,10 +20,20 @@ final class ConnectionPool implements AutoCloseable {
     static final Duration IDLE_MAX = Duration.ofMinutes(2);
     private static final int IDLE_PER_PEER_MAX = 16;
 
+    /** So many connections to each peer wait for {@link #IDLE_MAX}. Any more are left from a burst of calls. */
+    private static final int STEADY_PER_PEER = 2;
+
+    static final Duration SURPLUS_IDLE_MAX = Duration.ofSeconds(5);
+
+    private final Clock clock;
     private final Map<Peer, Deque<Idle>> idle = new HashMap<>();
     private boolean closed;
 
-    private record Idle(PeerConnection connection, Deadline expiry) {}
+    private record Idle(PeerConnection connection, Deadline expiry, Deadline expiryAsSurplus) {}
+
+    ConnectionPool(Clock clock) {
+        this.clock = clock;
+    }
 
     /** Takes an idle connection that the peer has not closed. A peer that restarted has closed all of them. */
     Optional<PeerConnection> take(Peer peer) {
@@ -40,7 +51,7 @@ final class ConnectionPool implements AutoCloseable {
         if (closed || links.size() == IDLE_PER_PEER_MAX) {
             ChannelDeadline.closeQuietly(connection);
         } else {
-            links.push(new Idle(connection, Deadline.after(IDLE_MAX)));
+            links.push(new Idle(connection, Deadline.after(IDLE_MAX, clock), Deadline.after(SURPLUS_IDLE_MAX, clock)));
         }
     }
 
@@ -56,7 +67,7 @@ final class ConnectionPool implements AutoCloseable {
 
     synchronized void closeExpired() {
         for (Deque<Idle> links : idle.values()) {
-            while (!links.isEmpty() && (closed || links.getLast().expiry().passed())) {
+            while (!links.isEmpty() && (closed || hasOldestExpired(links))) {
                 ChannelDeadline.closeQuietly(links.removeLast().connection());
             }
         }
@@ -72,6 +83,11 @@ final class ConnectionPool implements AutoCloseable {
     private synchronized Idle pop(Peer peer) {
         Deque<Idle> links = idle.get(key(peer));
         return links == null ? null : links.poll();
+    }
+
+    private static boolean hasOldestExpired(Deque<Idle> links) {
+        Idle oldest = links.getLast();
+        return (links.size() > STEADY_PER_PEER ? oldest.expiryAsSurplus() : oldest.expiry()).passed();
     }
 
     private static Peer key(Peer peer) {

@@ -1,6 +1,7 @@
 package dev.weft.cluster.rpc;
 
 import dev.weft.cluster.base.BackgroundLoop;
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Listeners;
 import dev.weft.cluster.base.Registration;
@@ -25,7 +26,7 @@ public final class SocketRpc implements Rpc, AutoCloseable {
     private final Handshake handshake;
     private final ToIntFunction<Address> portOf;
     private final Dispatcher dispatcher = new Dispatcher();
-    private final ConnectionPool pool = new ConnectionPool();
+    private final ConnectionPool pool = new ConnectionPool(Clock.SYSTEM);
     private final Listeners<String> disconnects = new Listeners<>();
     private final BackgroundLoop expiry;
     private volatile Acceptor acceptor;
@@ -36,7 +37,7 @@ public final class SocketRpc implements Rpc, AutoCloseable {
         this.handshake = handshake;
         this.portOf = portOf;
         this.expiry = BackgroundLoop.start(
-                Thread.ofVirtual().name("rpc-expiry"), () -> Duration.ofSeconds(30), pool::closeExpired);
+                Thread.ofVirtual().name("rpc-expiry"), () -> ConnectionPool.SURPLUS_IDLE_MAX, pool::closeExpired);
     }
 
     /** Starts to serve, with a thread from the factory for each connection. */
