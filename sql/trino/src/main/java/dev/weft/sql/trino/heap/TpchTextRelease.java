@@ -16,7 +16,7 @@ import java.time.Instant;
 import java.util.Set;
 
 /**
- * Lets go of the 300 MB of text from which the catalog {@code tpch} takes its comments, soon after the last query. The
+ * Lets go of the text from which the catalog {@code tpch} takes its comments, soon after the last query. The
  * library holds it softly, which in a roomy heap means for twenty minutes or more, and with the serial collector for good.
  */
 public final class TpchTextRelease {
@@ -40,7 +40,7 @@ public final class TpchTextRelease {
 
     @PostConstruct
     public void start() {
-        OffHeapTextPool.install();
+        ReplayedTextPool.install();
         loop = BackgroundLoop.start("sample-text", () -> PERIOD, this::releaseIfIdle);
     }
 
