@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.executor.NodeMemory;
+import dev.weft.knownbugs.KnownBug;
+import java.io.IOException;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,5 +130,34 @@ final class MemoryPoolTest {
                 block.release();
             }
         }
+    }
+
+    /** So it is when a node's share of a job has been large for a while, and has then shifted to others. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @KnownBug(value = "node-keeps-the-memory-of-its-largest-share", failsWith = "resident megabytes")
+    void aPoolThatHoldsLittleAgainGivesItsPagesBack() throws IOException {
+        MemoryPool pool = new MemoryPool(256 << 20, scratch);
+        long address = pool.allocate(1 << 20).memory().address();
+        List<MemoryPool.Block> share =
+                IntStream.range(0, 64).mapToObj(_ -> pool.allocate(1 << 20)).toList();
+        share.forEach(block -> block.memory().fill((byte) 1));
+
+        share.forEach(MemoryPool.Block::release);
+
+        long resident = residentKilobytesOfMappingAt(address);
+        pool.leave();
+        assertThat(resident >> 10).as("resident megabytes").isLessThan(30);
+    }
+
+    private static long residentKilobytesOfMappingAt(long address) throws IOException {
+        return Pattern.compile("(?ms)^(\\p{XDigit}+)-(\\p{XDigit}+) .*?^Rss: +(\\d+)")
+                .matcher(Files.readString(Path.of("/proc/self/smaps")))
+                .results()
+                .filter(mapping -> Long.parseUnsignedLong(mapping.group(1), 16) <= address
+                        && address < Long.parseUnsignedLong(mapping.group(2), 16))
+                .mapToLong(mapping -> Long.parseLong(mapping.group(3)))
+                .findFirst()
+                .orElseThrow();
     }
 }
