@@ -17,7 +17,6 @@ public final class Heap {
     private static final int LIVE_PERCENT_MAX = 78;
 
     private static final int CROWDED_PERCENT = 88;
-    private static final String FREE_PERCENT_MAX = "MaxHeapFreeRatio";
 
     /**
      * G1's space for new objects, which grows to take whatever is free, so its size says nothing about pressure. It is
@@ -113,18 +112,6 @@ public final class Heap {
         System.gc();
         long used = usedBytes();
         return spare == null || spare.renew() || used < BYTES / 2 ? used : BYTES;
-    }
-
-    /**
-     * Runs a full collection, and returns to the system all of the heap but twice the live data. Doing so after every
-     * full collection would cost speed.
-     */
-    public static void shrink() {
-        var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        String usual = options.getVMOption(FREE_PERCENT_MAX).getValue();
-        options.setVMOption(FREE_PERCENT_MAX, "50");
-        System.gc();
-        options.setVMOption(FREE_PERCENT_MAX, usual);
     }
 
     /** It is absent under another collector. */

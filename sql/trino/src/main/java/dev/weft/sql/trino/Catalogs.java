@@ -4,6 +4,7 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.common.collect.ImmutableList;
 import dev.weft.sql.tables.connector.WeftConnector;
+import dev.weft.sql.trino.heap.ReplayedTextPool;
 import io.trino.connector.ConnectorServicesProvider;
 import io.trino.connector.InMemoryCatalogStore;
 import io.trino.metadata.CatalogManager;
@@ -38,6 +39,7 @@ record Catalogs(Function<ConnectorContext, Connector> weft) implements Plugin {
 
     @Override
     public Iterable<ConnectorFactory> getConnectorFactories() {
+        ReplayedTextPool.install();
         ConnectorFactory memory =
                 new MemoryPlugin().getConnectorFactories().iterator().next();
 

@@ -51,7 +51,6 @@ import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.heap.GuardedFunctions;
 import dev.weft.sql.trino.heap.HeapGuard;
-import dev.weft.sql.trino.heap.TpchTextRelease;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.internal.InternalSessions;
 import dev.weft.sql.trino.mend.FrameBounds;
@@ -190,7 +189,6 @@ final class TrinoModules {
                     .in(Singleton.class);
             binder.bind(HeapGuard.class).in(Singleton.class);
             binder.bind(QueryInspector.class).in(Singleton.class);
-            binder.bind(TpchTextRelease.class).in(Singleton.class);
             binder.bind(FunctionManager.class).to(GuardedFunctions.class).in(Singleton.class);
             Multibinder.newSetBinder(binder, FunctionBundle.class)
                     .addBinding()

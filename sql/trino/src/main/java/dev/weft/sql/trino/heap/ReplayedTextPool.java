@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * The text from which the catalog {@code tpch} takes its comments. The library would hold all its 300 MB, for which a small
  * node has no room. This keeps 12 MB of marks from which the library can write any passage again.
  */
-final class ReplayedTextPool extends TextPool {
+public final class ReplayedTextPool extends TextPool {
     /** The size of the text and its seed are both given by the TPC-H specification. */
     private static final int TEXT_BYTES = 300 << 20;
 
@@ -56,7 +56,7 @@ final class ReplayedTextPool extends TextPool {
     }
 
     /** From now on the library gets its text from this class. */
-    static void install() {
+    public static void install() {
         Object holder = TextPool.getDefaultTextPool();
         PrivateField.<Supplier<TextPool>>of(holder.getClass(), "loader")
                 .set(holder, () -> new ReplayedTextPool(TEXT_BYTES));
