@@ -46,8 +46,8 @@ Native memory tracking said otherwise. Of five nodes, one had 793 MiB, and its f
 | Threads | 21 | 9 |
 
 The TPC-H generator builds 300 MB of text for its comments, even to count rows, and holds it by a soft reference. The JVM clears those after a second
-for each free megabyte. `-XX:SoftRefLRUPolicyMSPerMB` would also clear the JDK's caches of method handles, on which planning depends, so `TpchTextRelease` clears this one
-reference, 25 s after the last such task, and shrinks the heap once. The next query pays for the text again. Five nodes, `tpch.tiny.orders`, one run each, MiB:
+for each free megabyte. `-XX:SoftRefLRUPolicyMSPerMB` would also clear the JDK's caches of method handles, on which planning depends, so we cleared this one
+reference, 25 s after the last such task, and shrank the heap once. The text is [no longer held](bugs/sample-text-is-outside-the-nodes-memory.md), and that is gone. Five nodes, `tpch.tiny.orders`, one run each, MiB:
 
 | | Just after the query | A minute later: gateways | Workers |
 |---|---|---|---|

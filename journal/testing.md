@@ -312,7 +312,20 @@ It will probably still fail there, since the moves that follow a wiped disk also
 
 **A sixth night kept its disks within the limit, and failed on memory.** [It ran](runs/20270109T104754-night-377fade.json) on 377fade0 with the same seed, on four cores of a busy machine. Its bits equalled the quiet run's, and none of 14,437 checked answers was wrong.
 Gateway 0 grew by 2,361 kB a minute, from 241 to 273 threads, and from 335 to 380 open files. Gateway 2 grew by 790 kB a minute.
-Samples show that threads rise and fall with a gateway's role, as leader or as a job's driver. Compiled code grew by 450 to 750 kB a minute, and classes grew too. That does not explain all of it, and nothing is fixed.
+Samples show that threads rise and fall with a gateway's role, as leader or as a job's driver. Over the whole night compiled code grew by 450 to 750 kB a minute, mostly in the first quarter, which is not judged.
+
+**Gateway 0 made one step, and did not creep.** For an hour it neither led nor trained, at about 1,510 MB, 240 threads and 335 files. Within a minute of taking the lead it did both, and stayed near 1,630 MB, 273 and 380.
+
+| Part | What it added | Outcome |
+|---|---|---|
+| A share of the job, which it should have had all along | 15 threads, and about 100 MB | [A cause is fixed](bugs/spare-was-judged-by-its-old-speed.md) |
+| Idle connections | Most of 45 sockets | [Fixed](bugs/idle-connections-outlasted-their-burst.md) |
+| The leader's services | 12 threads | They belong to the role |
+| Native buffers, from fault to fault | Up to 20 MB | [A cause is fixed](bugs/scratch-of-ended-threads-piled-up.md) |
+| Memory outside the JVM's account, probably the job's pool, and new code | 40 to 80 MB | [Open](bugs/node-keeps-the-memory-of-its-largest-share.md) |
+
+Two short nights with a fault every 70 and 80 s, stopped after four and ten minutes, showed no drift of threads or sockets on gateways or on the worker. Neither left the job stuck on two nodes.
+We first guessed that a spare at half speed was enough for that, but the planner still takes it. We also suspected oneDNN's code, which is bounded at 51 shapes.
 
 ## What the fixes cost
 

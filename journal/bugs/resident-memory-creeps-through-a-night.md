@@ -45,7 +45,18 @@ The fourth night, in which a job [keeps its layout](../leaving-and-joining.md) a
 We did not see `SteadyHeapTest` fail with the fix taken out, but its cases that switch the rule off show the heap growing.
 
 An earlier attempt collected every three minutes from the start, and gave back all but twice the live data. Memory grew all the same, and on starved cores that pause took 2.5 s, deposed the leading gateway, and failed `PromisesTest`.
-G1 on small nodes is untried. It would collect old objects without such a pause, but would cost training some speed, and the guard of the heap would behave differently.
+G1 would collect old objects without such a pause, but would cost training some speed, and the guard of the heap would behave differently.
+
+No setting of the collector that we tried keeps the open test's statements to its 300 MB. These are single runs on busy cores.
+
+| Collector | MB gained at the peak | Full collections |
+|---|--:|--:|
+| As it is | 875 | 4 |
+| G1 with one thread | 783 | 0 |
+| Serial, with 64 MB for new objects | 661 | 9 |
+| Serial, shrinking to twice the live data | 715 | 7 |
+
+Even after shrinking to 302 to 394 MB, the serial heap filled to over 600 before its next full collection. It would take a forced one after about every statement, at 0.2 s each.
 
 **Cost.** A small node keeps the heap that a burst has needed: the night's gateways sit at 1.4 to 1.7 GB from the start, where they began at 1.2 and ended at 1.7. In these runs `SteadyHeap` paused a gateway every 20 to 30 minutes, for 0.6 to 1 s on starved cores;
 the collector's own pause, which it replaces, would have come a third to a half later. Training's rows and scoring's weights no longer lie in huge pages, and each block of 4 MB or more is mapped anew. We did not measure that.
