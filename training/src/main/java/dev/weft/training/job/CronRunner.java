@@ -5,6 +5,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.training.input.SuspectFailure;
 import dev.weft.training.job.control.Diagnosis;
@@ -30,6 +31,7 @@ public final class CronRunner implements AutoCloseable {
     private static final Logger LOG = Logger.get(CronRunner.class);
     private static final Duration TICK = Duration.ofMillis(250);
     private static final Duration RETRY_PAUSE_MAX = Duration.ofSeconds(8);
+    private static final Duration CLOCK_CHECK_GAP = Duration.ofSeconds(5);
 
     /** A run that is so late says why, and brings that up to date as often. */
     private static final Duration NOTICEABLY_LATE = Duration.ofSeconds(5);
@@ -42,6 +44,7 @@ public final class CronRunner implements AutoCloseable {
     private final UnaryOperator<Transaction.Builder> quota;
     private final Map<String, Firing> firingByModel = new ConcurrentHashMap<>();
     private final BackgroundLoop loop;
+    private Deadline nextClockCheck = Deadline.after(CLOCK_CHECK_GAP);
 
     /**
      * Starts the runner. The gateway must already be able to run a model's query.
@@ -73,6 +76,20 @@ public final class CronRunner implements AutoCloseable {
             }
         }
         firingByModel.forEach((model, firing) -> firing.explainDelay(byModel.get(model)));
+        if (!all.isEmpty() && nextClockCheck.passed()) {
+            nextClockCheck = Deadline.after(CLOCK_CHECK_GAP);
+            followCorrectedClock(cluster.catalog().latest());
+        }
+    }
+
+    private void followCorrectedClock(Snapshot snapshot) {
+        try {
+            for (TrainingSchedule schedule : TrainingSchedule.all(snapshot)) {
+                schedule.broughtBack(snapshot, cluster.catalog().now()).ifPresent(cluster.catalog()::commit);
+            }
+        } catch (ClusterException _) {
+            // The next check tries again.
+        }
     }
 
     /** The work on one time of one schedule, which ends when that has a job or a reason why it has none. */

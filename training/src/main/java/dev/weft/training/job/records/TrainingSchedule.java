@@ -29,6 +29,12 @@ public record TrainingSchedule(
         Optional<String> lateBecause) {
     private static final String PREFIX = "schedule/";
 
+    /** A clock that is set back by less repeats no run. One that is set back by more was wrong, and its runs do not count. */
+    private static final Duration CORRECTION_MIN = Duration.ofHours(3);
+
+    /** After such a correction, a time is noticed for this long, which outlasts a change of leader. */
+    private static final Duration NOTICED_FOR = Duration.ofMinutes(1);
+
     public TrainingSchedule {
         lateBecause = lateBecause == null ? Optional.empty() : lateBecause;
     }
@@ -102,6 +108,21 @@ public record TrainingSchedule(
                         Transaction.on(snapshot),
                         new TrainingSchedule(model, timetable, order, due, last, Optional.of(reason)))
                 .build();
+    }
+
+    /**
+     * Makes a time due that has just come, if a clock that was far ahead has moved the schedule past it. That is not done any sooner,
+     * since it may be the present clock that is wrong, and mending it would then start a run at once.
+     */
+    public Optional<Transaction> broughtBack(Snapshot snapshot, Instant now) {
+        Instant horizon = now.plus(CORRECTION_MIN);
+        if (!due.isAfter(horizon) || !due.isAfter(timetable.after(horizon))) {
+            return Optional.empty();
+        }
+        return Optional.of(timetable.after(now.minus(NOTICED_FOR)))
+                .filter(time -> !time.isAfter(now))
+                .map(time -> new TrainingSchedule(model, timetable, order, time, last, Optional.empty()))
+                .map(successor -> replace(Transaction.on(snapshot), successor).build());
     }
 
     /** Notes that the run has started, in the transaction that records its job. */
