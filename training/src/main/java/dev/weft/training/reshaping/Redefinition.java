@@ -105,7 +105,8 @@ public final class Redefinition implements AutoCloseable {
                         network,
                         source,
                         wide,
-                        widened -> predictsAsLatest(widened, source)),
+                        // Attached rows may be gone by now. That a widening keeps predictions depends on no rows.
+                        widened -> predictsAsLatest(widened, source).orElse(true)),
                 UnaryOperator.identity());
     }
 
@@ -141,7 +142,8 @@ public final class Redefinition implements AutoCloseable {
                         network,
                         source,
                         refitted.apply(seen),
-                        next -> refit.keepsPredictions() && predictsAsLatest(next, source)),
+                        next -> refit.keepsPredictions()
+                                && predictsAsLatest(next, source).orElse(false)),
                 rider);
     }
 
@@ -155,7 +157,7 @@ public final class Redefinition implements AutoCloseable {
         }
     }
 
-    private boolean predictsAsLatest(Scorers.Subject next, FrozenQuery source) {
+    private Optional<Boolean> predictsAsLatest(Scorers.Subject next, FrozenQuery source) {
         return predictions.agree(
                 Scorers.Subject.of(snapshot(), seen, latest()),
                 next,

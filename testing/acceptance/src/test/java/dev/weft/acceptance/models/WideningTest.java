@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,6 +66,23 @@ final class WideningTest {
         assertThat(sql.doubleValue("""
                 SELECT 1e0 * count(DISTINCT bias) / count(*) FROM growing.biases, UNNEST(to_array(block)[1]) t(bias)""")).isGreaterThan(0.8);
         assertThat(greatestDifference(30, widened)).isLessThanOrEqualTo(tolerance);
+    }
+
+    @Test
+    void isPublishedThoughTheLastJobsAttachedRowsAreGone(@TempDir Path folder) {
+        sql.execute("CREATE CATALOG widening_files USING parquet WITH (location = '%s')".formatted(folder));
+        try {
+            sql.execute("CREATE TABLE widening_files.main.waves AS SELECT x, y, height FROM waves");
+            sql.execute(
+                    "CREATE OR REPLACE MODEL growing WITH (label = 'height', task = 'regression', hidden = ARRAY[8]) AS TABLE widening_files.main.waves");
+            sql.run("TRAIN MODEL growing TO VERSION 3");
+            sql.execute("DROP TABLE widening_files.main.waves");
+            sql.execute("ALTER MODEL growing SET (hidden = ARRAY[16])");
+            assertThat(sql.column("SELECT version FROM growing.versions WHERE contains(tags, 'published')"))
+                    .containsExactly(4L);
+        } finally {
+            sql.execute("DROP CATALOG widening_files");
+        }
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -47,24 +48,24 @@ public record PredictionCheck(ClusterNode node, Store store, Scorers scorers, So
     private static final double MEAN_GAP_OF_8_BITS_MAX = 0.03;
 
     /**
-     * Whether two versions predict alike, but for rounding. Without rows to show that, they do not.
+     * Whether two versions predict alike, but for rounding. It is not known if the source can no longer be read.
      *
      * @param rows have the features of both
      */
-    public boolean agree(Scorers.Subject before, Scorers.Subject after, FrozenQuery rows, Lease lease) {
+    public Optional<Boolean> agree(Scorers.Subject before, Scorers.Subject after, FrozenQuery rows, Lease lease) {
         if (after.model().program().scoring(after.version().number(), 1).isEmpty()) {
-            return true;
+            return Optional.of(true);
         }
         for (int attempt = 1; ; attempt++) {
             try {
-                return areSmall(
+                return Optional.of(areSmall(
                         gaps(scorers.of(before), scorers.of(after), rows, lease),
-                        after.model().options().precision());
+                        after.model().options().precision()));
             } catch (FeedException | EncodingException | ModelException e) {
                 LOG.warn(
                         "The predictions of model '%s' cannot be compared: %s",
                         after.model().name(), e.getMessage());
-                return false;
+                return e instanceof FeedException ? Optional.empty() : Optional.of(false);
             } catch (ClusterException e) {
                 if (attempt == ATTEMPTS || Thread.currentThread().isInterrupted()) {
                     throw e;
