@@ -5,6 +5,7 @@ import dev.weft.store.Lease;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -51,6 +52,9 @@ public interface Feeds {
      * @param holdout the features are not fitted to the ids that this takes
      */
     Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout);
+
+    /** Scans a source for how well its rows fit an encoding. It runs on a gateway. */
+    RowCounts census(FrozenQuery source, Encoding encoding);
 
     /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
     long countRows(FeedSpec spec);

@@ -16,6 +16,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.fit.InputGroups;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -38,7 +39,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * @param scanCoreSeconds what reading the source cost when the model was created, or 0 if that is not known. Only forecasts use it
      * @param optionalColumns the SQL type of each column that the model's name did not need at some time. A client of that time does
      *     not pass it, and it then counts as NULL
-     * @param firstSkippedShare the share of NULL labels when the model was created, if it has been refitted since
+     * @param firstSkippedShare the share of NULL labels when the model was created, if that is not the share among the fitted rows
      */
     public record Inputs(
             FileRef encoding,
@@ -109,6 +110,16 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
 
         /** These inputs in place of earlier ones. The rows of a refit may be those of a bad night, so they set no standard. */
         public Inputs refittedFrom(Inputs earlier) {
+            return usuallySkipping(earlier.usualSkippedShare());
+        }
+
+        /** These inputs of a new model, whose jobs will also count the rows that a condition kept from the fit. */
+        public Inputs beside(RowCounts leftOut) {
+            return usuallySkipping(
+                    (double) (skippedRows + leftOut.unlabelled()) / (rows + skippedRows + leftOut.rows()));
+        }
+
+        private Inputs usuallySkipping(double share) {
             return new Inputs(
                     encoding,
                     featureWidth,
@@ -118,7 +129,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                     extra,
                     scanCoreSeconds,
                     optionalColumns,
-                    Optional.of(earlier.usualSkippedShare()));
+                    Optional.of(share));
         }
 
         public double usualSkippedShare() {

@@ -60,6 +60,11 @@ public record FrozenQuery(
         return new FrozenQuery(other, snapshot, files, tables, timeMillis, format, attached, readings);
     }
 
+    /** The same query, for weights that a release of that format has trained. */
+    public FrozenQuery inFormat(int other) {
+        return new FrozenQuery(query, snapshot, files, tables, timeMillis, other, attached, readings);
+    }
+
     /** The same query, with what is known of its attached tables in a file. */
     public FrozenQuery withAttachedIn(FileRef file) {
         return new FrozenQuery(
@@ -85,6 +90,11 @@ public record FrozenQuery(
     /** The same query, which keeps only some of its files alive, since the others are lost. */
     public FrozenQuery keepingOnly(List<String> whole) {
         return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format, attached, readings);
+    }
+
+    /** Whether the release that froze it computed some expressions of times otherwise. */
+    public boolean predatesFormat4() {
+        return format < 4;
     }
 
     /** Whether what was trained on it can be done again, since equal bits are promised only within a release. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -136,6 +137,27 @@ final class VerdictsTest {
         assertThat(row(sql, "TRAIN MODEL judged TO VERSION 140")).containsEntry("stopped_early", true);
         assertThat(nextObjection()).contains("skipped 50.0% of the labelled rows");
         assertThat(sql.value("SELECT max(restored_from) FROM judged.versions")).isEqualTo(120L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH (sample_weight = 'w') AS SELECT *, IF(y, 3, 1) AS w FROM nights",
+                "TRANSFORM (id, -x AS x, y)"
+            })
+    @KnownBug(value = "rows-from-before-a-refit-withhold-sound-nights", failsWith = "kept with the published version")
+    void aSoundNightFollowsARefitThatChangesWhatRowsMean(String refit) {
+        train("holdout = 0.3", "id, x, y");
+        sql.run("ALTER MODEL judged REFIT " + refit);
+        sql.execute("ALTER MODEL judged PUBLISH");
+        assertPublished("TRAIN MODEL judged FOR 300 ITERATIONS", true);
+    }
+
+    @Test
+    void heldOutRowsWithoutLabelsAreUsualIfTheModelBeganWithThem() {
+        train("holdout = 'id > 1000'", "id, x, IF(id <= 1700, y) AS y");
+        sql.execute("UPDATE nights SET y = NULL WHERE id > 1300");
+        assertThat(nextObjection()).contains("35.0% of the rows for a NULL label, where 15.0% is usual");
     }
 
     @Test

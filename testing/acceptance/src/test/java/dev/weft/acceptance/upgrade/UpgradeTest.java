@@ -86,8 +86,26 @@ final class UpgradeTest {
                 showCreateTrains(release, admin, "classifier", 30);
                 showCreateReproduces(release, admin, "regression", 20);
                 printsWhatTheOldBuildPrinted(release, admin);
+                if (release.equals("377fade0")) {
+                    weightsForWholeTimesAreNotPublishedForCutOnes(cluster, admin);
+                }
             }
         }
+    }
+
+    private void weightsForWholeTimesAreNotPublishedForCutOnes(LocalCluster cluster, Sql sql) {
+        String scores =
+                "SELECT to_hex(checksum((id, probabilities))) FROM TABLE(predict(model => '%s', input => TABLE(kinds), tag => 'published'))";
+        Object before = sql.value(scores.formatted("daily"));
+        String file = folder.resolve("daily.safetensors").toString();
+        cluster.weft("export", "daily", file).orThrow();
+        sql.execute(((String) sql.value("SHOW CREATE MODEL daily")).replaceFirst("daily", "daily_imported"));
+        cluster.weft("import", "daily_imported", file).orThrow();
+        assertThat(sql.value(scores.formatted("daily_imported"))).isEqualTo(before);
+
+        assertThat(sql.rows("ALTER MODEL daily REFIT").toString())
+                .contains("day: starts afresh", "week: starts afresh");
+        assertThat(sql.value(scores.formatted("daily"))).isEqualTo(before);
     }
 
     private static boolean isBeforeFormat3(String release) {

@@ -10,6 +10,7 @@ import dev.weft.tensor.Span;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.EncodingFitter;
@@ -19,6 +20,7 @@ import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.scan.Findings;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
@@ -109,6 +111,12 @@ public final class ClusterFeeds implements Feeds {
                     .encoding(sourceEngine.storedRows(source));
             return new Fitted(encoding, Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
         });
+    }
+
+    @Override
+    public RowCounts census(FrozenQuery source, Encoding encoding) {
+        return persistently(() -> Findings.of(node, sourceEngine, source, encoding))
+                .counts();
     }
 
     @Override

@@ -175,13 +175,9 @@ final class SourceSampler {
     }
 
     private Findings ofRowsLeftOut() {
-        List<Findings> ofNodes = new ArrayList<>();
-        spec.leftOut().ifPresent(query -> {
-            try (ScanResult scan = ScanResult.of(node, sourceEngine, query, new SourceScan.Census(spec.encoding()))) {
-                scan.forEachReport(Findings.class, (_, found) -> ofNodes.add(found));
-            }
-        });
-        return ofNodes.stream().reduce(Findings.NONE, Findings::plus);
+        return spec.leftOut()
+                .map(query -> Findings.of(node, sourceEngine, query, spec.encoding()))
+                .orElse(Findings.NONE);
     }
 
     private List<SealedPiece> gather(

@@ -39,6 +39,9 @@ final class ModelExport {
     static final String PROVENANCE_KEY = "weft.provenance";
     static final String ENCODING_KEY = "weft.encoding";
 
+    /** The data format of the release that trained the version, which decides what its TRANSFORM computes. */
+    static final String TRAINED_IN_KEY = "weft.trained_in";
+
     private static final long BAND_BYTES_USUAL = 2 << 20;
     private static final long BAND_BYTES_MAX = Math.min(Heap.BYTES / 64, 1 << 30);
     private static final int BUFFER_BYTES = 2 << 20;
@@ -80,8 +83,9 @@ final class ModelExport {
                 + (onnx ? keys * ONNX_KEY_BYTES : 0);
     }
 
-    Body safetensors(Optional<Encoding> encoding, Provenance provenance) {
+    Body safetensors(Optional<Encoding> encoding, Provenance provenance, int trainedIn) {
         Map<String, String> metadata = metadata();
+        metadata.put(TRAINED_IN_KEY, String.valueOf(trainedIn));
         version.standing().flaw().ifPresent(flaw -> metadata.put(FLAW_KEY, flaw.name()));
         encoding.ifPresent(known -> metadata.put(ENCODING_KEY, Json.write(known.withoutStoredRows())));
         encoding.ifPresent(_ -> metadata.put(PROVENANCE_KEY, Json.write(provenance)));

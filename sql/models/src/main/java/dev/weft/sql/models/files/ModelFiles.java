@@ -138,7 +138,12 @@ public final class ModelFiles implements Extension, WebService {
         Optional<Encoding> encoding = seesSource ? Optional.of(model.encoding(store)) : Optional.empty();
         return onnx
                 ? export.onnx(encoding.orElseThrow(), predictsLogits(model, version))
-                : export.safetensors(encoding, Provenance.of(permissions.snapshot(), model));
+                : export.safetensors(
+                        encoding,
+                        Provenance.of(permissions.snapshot(), model),
+                        Versions.recipeOf(permissions.snapshot(), current, version)
+                                .source()
+                                .format());
     }
 
     private static long versionNumber(String text) {

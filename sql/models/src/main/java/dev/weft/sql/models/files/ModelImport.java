@@ -5,8 +5,10 @@ import static dev.weft.training.model.ModelException.invalid;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
@@ -61,7 +63,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         readings.addAll(source.readings());
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();
-            FrozenQuery lasting = feeds.lasting(source, before.definition().source(), lease);
+            FrozenQuery lasting =
+                    feeds.lasting(source, before.definition().source(), lease).inFormat(formatTrainedIn(head));
             Model model = encodingIn(head)
                     .map(encoding -> withEncoding(before, encoding, lease))
                     .orElse(before);
@@ -100,6 +103,16 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         return Arrays.stream(Standing.Flaw.values())
                 .filter(flaw -> flaw.name().equals(head.metadata().get(ModelExport.FLAW_KEY)))
                 .findFirst();
+    }
+
+    /** Exports before format 4 do not tell it. Weights that bring no encoding are fed as this release does. */
+    private static int formatTrainedIn(Safetensors head) {
+        Map<String, String> metadata = head.metadata();
+        if (!metadata.containsKey(ModelExport.VERSION_KEY) || !metadata.containsKey(ModelExport.ENCODING_KEY)) {
+            return DataFormat.CURRENT;
+        }
+        return Optional.ofNullable(Ints.tryParse(metadata.getOrDefault(ModelExport.TRAINED_IN_KEY, "0")))
+                .orElseThrow(() -> invalid("The file's %s is damaged", ModelExport.TRAINED_IN_KEY));
     }
 
     private static Set<String> exportedNames(Model model, long version) {

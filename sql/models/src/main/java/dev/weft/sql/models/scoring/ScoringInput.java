@@ -48,8 +48,6 @@ public record ScoringInput(
         long startMillis,
         boolean beforeFormat4,
         AuthorsSettings authors) {
-    private static final int FIRST_FORMAT_THAT_CUTS_TIMES = 4;
-
     /**
      * @param names of the model's columns that the function needs
      * @param recipe that made the version which scores
@@ -85,7 +83,7 @@ public record ScoringInput(
         }
         Map<String, Type> trainedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         TrainingRecipe training = recipe.get();
-        boolean beforeFormat4 = training.source().format() < FIRST_FORMAT_THAT_CUTS_TIMES;
+        boolean beforeFormat4 = training.source().predatesFormat4();
         engine.columnsOf(training).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
         List<InputConversion> conversions = all.stream()
                 .map(column ->

@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Runs {@code ALTER MODEL ... REFIT} and {@code ALTER MODEL ... PROMOTE}. */
 record ChangingStatements(
@@ -146,7 +147,7 @@ record ChangingStatements(
         }
     }
 
-    /** The columns that new types in the query give other values. An id may not be among them. */
+    /** The columns that new types in the query, or an upgrade, give other values. No type may do so to an id. */
     private List<String> alteredByTypes(Snapshot snapshot, Model model, FrozenQuery query) {
         TrainingRecipe last = Versions.recipeOf(
                 snapshot, model, Versions.latest(snapshot, model).orElseThrow());
@@ -155,7 +156,10 @@ record ChangingStatements(
                 && model.options().encoding().id().isPresent()) {
             throw ModelException.invalid("%s", change.get().refusal(true));
         }
-        return change.map(TypeChange::altered).orElse(List.of());
+        return Stream.concat(
+                        change.map(TypeChange::altered).orElse(List.of()).stream(),
+                        sources.rederivedByUpgrade(last).stream())
+                .toList();
     }
 
     /** Goes on splitting the rows by the columns that have done so, and in the types that those had, if it can. */

@@ -134,7 +134,7 @@ final class DefiningStatements {
                     UUID.randomUUID().toString(),
                     Instant.now(),
                     withAffordableChecks(sized.fittedTo(encoding), create, encoding),
-                    inputs);
+                    sources.countingAllRows(inputs, encoding, definition, frozen));
             Model model = limits.plan(source.user(), () -> {
                 check(written, create.program());
                 return create.options().containsKey("precision") ? written : written.withDefaultPrecision();

@@ -12,6 +12,7 @@ import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.TrainingRecipe;
@@ -62,6 +63,18 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
         return inputs.withOptionalColumns(optional.size() < read.size() ? optional : Map.of());
     }
 
+    /** A new model's inputs, with the share of NULL labels that a job on the same rows would find. */
+    Model.Inputs countingAllRows(
+            Model.Inputs fitted, Encoding encoding, ModelDefinition definition, FrozenQuery source) {
+        return definition
+                        .options()
+                        .validation()
+                        .flatMap(ValidationOptions::condition)
+                        .isEmpty()
+                ? fitted
+                : fitted.beside(feeds.census(source.running(definition.heldOutSource()), encoding));
+    }
+
     /** The names of a source's columns, in any case. */
     Set<String> columnNames(FrozenQuery source) {
         return engine
@@ -81,6 +94,22 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
                 .rows(SourceStatements.of(source, sql))
                 .getFirst()
                 .getFirst();
+    }
+
+    /** The columns that a recipe's TRANSFORM derives otherwise in this release than in the one that trained it. */
+    List<String> rederivedByUpgrade(TrainingRecipe recipe) {
+        ModelDefinition definition = recipe.model().definition();
+        if (definition.transform().isEmpty() || !recipe.source().predatesFormat4()) {
+            return List.of();
+        }
+        return engine.expressions()
+                .asBeforeFormat4()
+                .compile(
+                        definition.transform().get(),
+                        recipe.model().encoding(store).columns(),
+                        engine.columnsOf(recipe),
+                        SourceStatements.settings(definition.source(), Instant.now()))
+                .withWholeTimes();
     }
 
     /** The SQL type of each column that scoring takes from its input. */

@@ -22,7 +22,9 @@ public interface RowExpressions {
     /**
      * @param types of the wanted columns
      * @param columnsRead the positions in the input of the columns that they use, in ascending order
+     * @param withWholeTimes those of them in which a cast of a time ignores its length
      * @param function from a page of all of the input's columns to one of the wanted columns, for one thread
      */
-    record Projection(List<Type> types, List<Integer> columnsRead, UnaryOperator<Page> function) {}
+    record Projection(
+            List<Type> types, List<Integer> columnsRead, List<String> withWholeTimes, UnaryOperator<Page> function) {}
 }

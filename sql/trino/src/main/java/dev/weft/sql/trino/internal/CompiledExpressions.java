@@ -63,6 +63,7 @@ import io.trino.sql.tree.Query;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.SelectItem;
 import io.trino.sql.tree.SingleColumn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -118,8 +119,10 @@ public final class CompiledExpressions implements RowExpressions {
             throw new TrinoException(
                     NOT_SUPPORTED, "A star may stand only for the query's columns; name each field of a row");
         }
+        List<String> withWholeTimes = new ArrayList<>();
         List<Expression> expressions = wanted.stream()
-                .map(name -> translate(find(name, items), scope, symbols, allocator, session))
+                .map(name -> translate(
+                        find(name, items), scope, symbols, allocator, session, () -> withWholeTimes.add(name)))
                 .toList();
 
         Map<Symbol, Integer> layout = Maps.toMap(symbols, symbols::indexOf);
@@ -134,6 +137,7 @@ public final class CompiledExpressions implements RowExpressions {
                         .map(layout::get)
                         .sorted()
                         .toList(),
+                List.copyOf(withWholeTimes),
                 page -> project(compiled.get(), session, page));
     }
 
@@ -174,7 +178,8 @@ public final class CompiledExpressions implements RowExpressions {
             Scope scope,
             List<Symbol> symbols,
             SymbolAllocator allocator,
-            Session session) {
+            Session session,
+            Runnable onWholeTime) {
         Analysis analysis = new Analysis(null, Map.of(), QueryType.OTHERS);
         List<FunctionCall> calls = ExpressionTreeUtils.extractExpressions(List.of(written), FunctionCall.class);
         if (calls.stream().anyMatch(call -> call.getWindow().isPresent())) {
@@ -200,7 +205,8 @@ public final class CompiledExpressions implements RowExpressions {
                 && analysis.getTypes().keySet().stream().anyMatch(part -> cutsATime(part.getNode(), analysis))) {
             var whole = withoutLengthsOfTimes(written, analysis);
             if (!whole.equals(written)) {
-                return translate(whole, scope, symbols, allocator, session);
+                onWholeTime.run();
+                return translate(whole, scope, symbols, allocator, session, onWholeTime);
             }
         }
         Expression translated = new TranslationMap(

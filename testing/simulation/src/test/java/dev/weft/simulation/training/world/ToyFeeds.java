@@ -11,6 +11,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowCounts;
@@ -58,6 +59,11 @@ public final class ToyFeeds implements Feeds {
     public FrozenQuery freeze(SourceQuery query, Snapshot snapshot) {
         Entry table = snapshot.get(TABLE).orElseThrow();
         return new FrozenQuery(query, table.json(), table.roots(), List.of(TABLE), 0);
+    }
+
+    @Override
+    public RowCounts census(FrozenQuery source, Encoding encoding) {
+        return RowCounts.NONE;
     }
 
     @Override
