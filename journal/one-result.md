@@ -55,6 +55,7 @@ A reader changes rows only through masks, so a masked table gets a mark. A table
 A wrong guess: the report and we thought that a shared aggregate only had to [keep its cardinality](bugs/second-use-made-a-subquery-unsupported.md). Trino's rules want to see the aggregate itself.
 
 `RandomStatementsTest` compares statements of views, `WITH` queries and recursions with their parts, run one at a time.
+It ran for an hour on 70d82ad7, on four nodes of a busy machine. All 5,641 statements, of the seeds from 5,000,001 on, agreed with their parts.
 
 ## What is left
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A statement gets its answer, or an error that says what is wrong with it. */
@@ -16,6 +17,17 @@ final class UnusualStatementsTest {
             sql.execute("ALTER TABLE t ADD COLUMN y integer");
 
             assertThat(sql.longValue("SELECT count(*) FROM v")).isEqualTo(2);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "model-does-not-find-a-dotted-capital-i", failsWith = "The model needs a column")
+    void aModelFindsAColumnWhoseNameGrowsWhenItIsLowered() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("dotted_names")) {
+            sql.execute("CREATE TABLE t AS SELECT n AS \"İl\", n > 99 AS y FROM UNNEST(sequence(1, 300)) t(n)");
+            sql.run("CREATE MODEL dotted WITH (label = 'y') AS SELECT \"İl\", y FROM t");
+
+            assertThat(sql.rows("TABLE dotted.inputs")).hasSize(1);
         }
     }
 }
