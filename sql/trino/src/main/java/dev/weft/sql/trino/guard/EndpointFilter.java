@@ -7,14 +7,16 @@ import com.google.inject.Module;
 import com.google.inject.multibindings.MapBinder;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.tables.access.Logins;
-import dev.weft.sql.trino.admission.CancelById;
 import io.trino.server.InternalAuthenticationManager;
 import io.trino.server.security.Authenticator;
+import io.trino.spi.QueryId;
 import jakarta.ws.rs.container.ContainerRequestContext;
 import jakarta.ws.rs.container.ContainerRequestFilter;
 import jakarta.ws.rs.container.PreMatching;
 import jakarta.ws.rs.core.MediaType;
 import jakarta.ws.rs.core.Response;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -24,6 +26,7 @@ import java.util.regex.Pattern;
 @PreMatching
 public final class EndpointFilter implements ContainerRequestFilter {
     private static final Pattern FOR_CLIENTS = Pattern.compile("v1/info|(v1/statement|weft)(/.*)?");
+    private static final Pattern OF_A_QUERY = Pattern.compile("v1/query/([a-z0-9_]+)");
 
     private record Role(boolean gateway) {}
 
@@ -50,7 +53,7 @@ public final class EndpointFilter implements ContainerRequestFilter {
     public void filter(ContainerRequestContext request) {
         String path = request.getUriInfo().getPath();
         boolean forClients = (FOR_CLIENTS.matcher(path).matches() && !path.contains(".."))
-                || CancelById.targetOf(request).isPresent();
+                || cancelledBy(request).isPresent();
         if (InternalAuthenticationManager.isInternalRequest(request) && (!forClients || path.equals("v1/info"))) {
             nodes.handleInternalRequest(request);
         } else if (!gateway || !forClients || InternalAuthenticationManager.isInternalRequest(request)) {
@@ -58,6 +61,14 @@ public final class EndpointFilter implements ContainerRequestFilter {
         } else if (!request.getSecurityContext().isSecure()) {
             refuse(request, "Clients must use https, on the gateway's base port");
         }
+    }
+
+    /** The statement that a request would cancel by its id, if any. */
+    public static Optional<QueryId> cancelledBy(ContainerRequestContext request) {
+        Matcher path = OF_A_QUERY.matcher(request.getUriInfo().getPath());
+        return request.getMethod().equals("DELETE") && path.matches()
+                ? Optional.of(new QueryId(path.group(1)))
+                : Optional.empty();
     }
 
     private static void refuse(ContainerRequestContext request, String reason) {
