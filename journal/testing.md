@@ -318,7 +318,7 @@ Samples show that threads rise and fall with a gateway's role, as leader or as a
 
 | Part | What it added | Outcome |
 |---|---|---|
-| A share of the job, which it should have had all along | 15 threads, and about 100 MB | [A cause is fixed](bugs/spare-was-judged-by-its-old-speed.md) |
+| A share of the job, which it should have had all along | 15 threads, and about 100 MB | [A cause is fixed](bugs/spare-was-judged-by-its-old-speed.md), but [it still happens](bugs/job-leaves-well-nodes-idle.md) |
 | Idle connections | Most of 45 sockets | [Fixed](bugs/idle-connections-outlasted-their-burst.md) |
 | The leader's services | 12 threads | They belong to the role |
 | Native buffers, from fault to fault | Up to 20 MB | [A cause is fixed](bugs/scratch-of-ended-threads-piled-up.md) |

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.executor.WorkCounters;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.language.ExtraInputs;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
@@ -315,6 +316,18 @@ final class RebalancingTest {
 
     @Test
     void aNodeThatWasSlowAsItLeftIsTakenBackOnceItHasRecovered() {
+        assertThat(adviceOnceASlowSpareReads(FLOPS)).isPresent();
+    }
+
+    @Test
+    @KnownBug(value = "job-leaves-well-nodes-idle", failsWith = "advice to take the spare in")
+    void aSpareThatIsMeasuredFastEnoughToHelpIsTakenBack() {
+        assertThat(adviceOnceASlowSpareReads(0.58 * FLOPS))
+                .as("advice to take the spare in")
+                .isPresent();
+    }
+
+    private Optional<LayoutController.Advice> adviceOnceASlowSpareReads(double flops) {
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
         AttemptLayout first = layoutController.assign(SMALL_MODEL, -1, all, List.of(), Optional.empty());
@@ -329,8 +342,8 @@ final class RebalancingTest {
         // With integers the nodes read half of this.
         idleFlops = 2 * FLOPS / 3;
         assertThat(layoutController.reconsider(second, all, HOUR, 60_000)).isEmpty();
-        idleFlops = 2 * FLOPS;
-        assertThat(layoutController.reconsider(second, all, HOUR, 120_000)).isPresent();
+        idleFlops = 2 * flops;
+        return layoutController.reconsider(second, all, HOUR, 120_000);
     }
 
     @Test
