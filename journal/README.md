@@ -111,6 +111,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The promises](promises.md) | The frozen list of what Weft promises |
 | [What had been admitted](admitted-faults.md) | What became of each fault that the documents admitted before the fixes |
 | [Checking them again](promise-checks.md) | Every check of that list since the bugs were fixed |
+| [What the fixes cost](cost-of-the-fixes.md) | Training, appends and lookups, timed against 377fade0 |
 | [Open bugs without a test](open-without-a-test.md) | What is known to be broken, and has no expected failure yet |
 | [The known issues of 377fade0](known-issues-of-377fade0.md) | What became of each weakness that the release admitted |
 | [What checks the other promises](promise-coverage.md) | The test or rule for each promise that the outside checker does not judge |

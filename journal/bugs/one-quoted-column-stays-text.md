@@ -11,4 +11,7 @@
 
 **Cause.** Such a header cannot be [signed](../meaning-of-values.md#texts-that-look-like-values), and the file is byte for byte the unload of the texts `1` and `2`. Text is the reading that loses nothing.
 
+**Why it stays.** A file of one name and one value has four spellings, and common programs write three of them for a number: no quotes, all quotes, and a quoted name. The fourth is this one,
+which PostgreSQL's `FORCE_QUOTE` writes. Reading it as a number would let unloaded texts come back as numbers, and refusing such an unload would break exports to other programs.
+
 **Until it is fixed.** Create the table first.

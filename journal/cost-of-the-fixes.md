@@ -1,0 +1,22 @@
+# What the fixes since 377fade0 cost
+
+Each bug's file names its own cost. This page has the sum, as timed.
+
+## 70d82ad7 against 377fade0
+
+The two ran in turn, three times each, on eight cores of an EPYC machine that did nothing else:
+
+    weft bench desk --seconds 30 --seed 1
+    weft bench analysts --scale 0.1 --seconds 25 --warm-up 15 --rate 20 --seed 1
+    weft bench appends --appends 400 --seed 1
+
+| | 377fade0 | 70d82ad7 |
+|---|---|---|
+| `desk`, steady samples a second | 2,656, 3,128, 2,987 | 2,688, 2,628, 1,958 |
+| `analysts`, training alone, samples a second | 7,433, 7,868, 6,842 | 6,461, 6,456, 7,014 |
+| `appends`, seconds for all | 18, 19, 18 | 18, 19, 20 |
+| `appends`, a lookup at rest, ms | 29.0, 28.4, 31.7 | 29.2, 27.2, 32.6 |
+| `appends`, a scan at rest, ms | 159, 176, 160 | 155, 153, 166 |
+
+Appends, lookups and scans cost what they did. Both medians of training are 12 to 13% lower, and just outside the old range. We know of no fix that should do that, and runs of half a minute
+differ by as much among themselves, so it is neither shown nor ruled out. The rate of `analysts` was badly chosen: it overloaded both builds, and says nothing of their latencies.
