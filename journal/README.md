@@ -94,6 +94,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Collecting files](collection.md) | Deleting within seconds, and never a file that is needed |
 | [Kept files](kept-files.md) | A day's grace for what nothing needs, which costs no room |
 | [One time for the catalog](catalog-time.md) | Dates by the median clock, and ages by time that was seen to pass |
+| [Checks that a stop has no time for](skipped-checks.md) | A stop skips a check of held-out rows, and the next job makes it up |
 | [Missing mounts](missing-mounts.md) | How a disk that is not mounted is told from one that was replaced |
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |
 | [Starting from cached classes](class-caches.md) | A cache that the agents can live with, and what else a start spent its time on |
@@ -112,7 +113,6 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [What had been admitted](admitted-faults.md) | What became of each fault that the documents admitted before the fixes |
 | [Checking them again](promise-checks.md) | Every check of that list since the bugs were fixed |
 | [What the fixes cost](cost-of-the-fixes.md) | Training, appends and lookups, timed against 377fade0 |
-| [Open bugs without a test](open-without-a-test.md) | What is known to be broken, and has no expected failure yet |
 | [The known issues of 377fade0](known-issues-of-377fade0.md) | What became of each weakness that the release admitted |
 | [What checks the other promises](promise-coverage.md) | The test or rule for each promise that the outside checker does not judge |
 | [Checking the promises on models](model-promise-checks.md) | Searches, changed models, mixed kernels and Iceberg sources under faults |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 704, 667 are fixed and 37 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 758, 731 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -12,7 +12,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
-| LOSS | [The only gateway silently forgets changes if its log loses whole entries at its end and its mark is lost too](cleanly-cut-log-passes-for-whole.md) |  | **open** |
+| LOSS | [The only gateway silently forgot changes if its log lost whole entries at its end and its mark was lost too](cleanly-cut-log-passes-for-whole.md) |  | fixed |
 | LOSS | [An election on full disks destroyed the catalog](election-on-full-disks-destroyed-the-catalog.md) | H12 | fixed |
 | LOSS | [A gateway that had lost its disk passed for a sound one once it knew a term, so confirmed changes were lost without a word](empty-gateway-that-had-voted-passed-for-a-sound-one.md) |  | fixed |
 | LOSS | [Gateways on empty folders founded a new cluster beside the running workers of the old one](empty-gateways-founded-a-second-cluster.md) | Q11 | fixed |
@@ -23,7 +23,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [In a cluster with few workers, a gateway that is resumed from a snapshot of its memory can undo a confirmed change](gateway-resumed-from-memory-forgets-commits.md) |  | **open** |
 | LOSS | [A gateway that was resumed from a snapshot of its memory could undo a confirmed change, although workers were running](gateway-resumed-from-memory-undid-commits.md) |  | fixed |
 | LOSS | [A gateway gave up what it had been sent, and the recovery then went on from another's damaged log](gateway-went-back-for-the-stump-of-another.md) |  | fixed |
-| LOSS | [If most gateways start on old disks, or all on empty ones, they serve without their later changes unless a worker objects within seconds](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
+| LOSS | [If most gateways start on old disks, or all on empty ones, they can serve while the workers that know better are down](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
+| LOSS | [Gateways that started on old disks served without their later changes unless a worker objected within five seconds](gateways-served-before-their-workers-came.md) |  | fixed |
 | LOSS | [Gateways went on by themselves without commits of which a leader had told them](gateways-went-on-without-commits-that-they-were-told-of.md) |  | fixed |
 | LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |
 | LOSS | [A worker that knew of the only gateway's lost changes was not believed once that gateway had restarted again](late-witness-of-an-old-disk-is-not-believed.md) |  | fixed |
@@ -35,30 +36,33 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [An older release opened a newer one's folders, and deleted its tagged versions](older-release-deleted-tagged-versions.md) | J2 | fixed |
 | LOSS | [One flipped bit, or one zeroed sector, silently cut a single gateway's log](only-log-was-cut-silently.md) | B3 | fixed |
 | LOSS | [After `weft recover` from a gateway that was behind, a table that only had inserts could not be read](recover-found-its-files-collected.md) | B4 | fixed |
-| LOSS | [After a leader is resumed from a snapshot, `weft recover` can give up its last confirmed changes although a running gateway has them](recovery-can-take-an-unconfirmed-branch.md) |  | **open** |
+| LOSS | [After a leader was resumed from a snapshot, `weft recover` could give up its last confirmed changes although a running gateway had them](recovery-can-take-an-unconfirmed-branch.md) |  | fixed |
 | LOSS | [A recovery from a gateway that was still catching up could name files that were gone](recovery-from-a-half-caught-up-gateway-lacks-files.md) |  | fixed |
 | LOSS | [A recovery from an old, damaged or half-filled disk named files that were deleted, and said nothing](recovery-from-an-old-disk-names-deleted-files.md) |  | fixed |
 | LOSS | [`weft recover` gave up confirmed changes that a running gateway had](recovery-passed-over-a-running-gateway.md) | Q5 | fixed |
 | LOSS | [A recovery took a gateway back to the stump that damage had left of its log](recovery-went-back-to-what-damage-had-left.md) |  | fixed |
+| LOSS | [With one or two workers, a gateway and its clone could each lead a catalog of their own](single-witness-helped-a-gateway-and-its-clone.md) |  | fixed |
 | LOSS | [One slow sync of the catalog's image made all gateways throw their catalogs away](slow-image-discarded-the-catalog.md) | B23 | fixed |
 | LOSS | [A damaged log that has also lost its mark passed for a whole catalog in a recovery](stump-without-its-mark-passes-for-whole.md) |  | fixed |
 | LOSS | [A recovery that lost an earlier one could use its revisions again, and nobody noticed](two-recoveries-could-share-a-lineage.md) |  | fixed |
 | LOSS | [A worker that had been away for 256 leaders no longer showed up old disks](witness-was-forgotten-after-256-leaders.md) |  | fixed |
 | WRONG | [A gateway that was frozen during a recovery served the lost history as current](absent-gateway-served-a-lost-history.md) | B21 | fixed |
 | WRONG | [A gateway without a majority went by the attached catalogs that it had last known](dropped-catalog-was-usable-without-a-majority.md) |  | fixed |
+| WRONG | [A read could miss a change if its leader had been resumed from a snapshot within 100 ms](read-missed-a-change-just-after-a-resume.md) |  | fixed |
 | WRONG | [`weft recover` founded an empty cluster if the survivor was silent for three seconds](recover-founded-an-empty-cluster.md) | B9 | fixed |
 | WRONG | [A short pause moved the catalog's time while the leader's clock was wrong](slow-clock-readings-move-the-catalogs-time.md) |  | fixed |
 | WRONG | [A follower kept entries that were never committed beneath an image that contradicted them](stale-entries-were-kept-beneath-an-image.md) |  | fixed |
 | WRONG | [`TRAIN` failed with "Job N ended long ago" while its job ran, so that a retry trained twice](train-failed-though-its-job-ran.md) | A4 | fixed |
 | HANG | [One damaged identity file kept the whole cluster down after a loss of power](damaged-identity-stopped-the-cluster.md) | K1 | fixed |
+| HANG | [A drain cleared a worker for switching off that the catalog still needed](drain-did-not-ask-the-catalog.md) |  | fixed |
 | HANG | [A drained gateway that woke up could lead, and then nothing trained](drained-gateway-led.md) | B14 | fixed |
 | HANG | [A gateway that could not save its term never called another election](election-died-on-a-failed-write.md) | B2 | fixed |
-| HANG | [With one gateway down, a crash of another together with the only worker can stop the catalog until the first returns](empty-panel-keeps-a-restart-from-its-witness.md) |  | **open** |
+| HANG | [With one gateway down, a crash of another while the only worker was out of reach could stop the catalog until the first returned](empty-panel-keeps-a-restart-from-its-witness.md) |  | fixed |
 | HANG | [One failed write to the catalog's log stopped the catalog until someone restarted it](failed-log-write-stopped-the-catalog.md) | B1, H9 | fixed |
 | HANG | [A gateway that was absent during a recovery never rejoined](gateway-never-rejoined-after-a-recovery.md) | B10 | fixed |
 | HANG | [Several gateways could not all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | fixed |
 | HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
-| HANG | [Gateways that have moved cannot be recovered if no log has a commit that one of them knows of](moved-gateways-cannot-give-up-a-commit.md) |  | **open** |
+| HANG | [Gateways that had moved could not be recovered if no log had a commit that one of them knew of](moved-gateways-cannot-give-up-a-commit.md) |  | fixed |
 | HANG | [Witnesses that returned at other addresses were never found, and the catalog stayed stopped](moved-witnesses-were-never-found.md) |  | fixed |
 | HANG | [The only gateway could never change its address](only-gateway-could-not-move.md) | B24 | fixed |
 | HANG | [A replica that failed again just after it was reopened needed both other gateways](reopened-replica-could-forget-its-promises.md) |  | fixed |
@@ -68,18 +72,21 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One slow check of the catalog's files put off the next by a hundred times as long](slow-check-put-off-the-next.md) |  | fixed |
 | HANG | [Several gateways hold no leader while most of them take over 1.5 s for a sync](slow-disks-hold-no-leader.md) |  | **open** |
 | HANG | [While a sync took over 1.5 s, no change was ever confirmed](slow-syncs-confirmed-nothing.md) | B20 | fixed |
-| HANG | [Workers whose syncs take seconds keep the only gateway from writing, and several gateways from replacing a dead leader](slow-witnesses-stop-the-catalog.md) | Q8, Q10 | **open** |
+| HANG | [Workers whose syncs took seconds kept the only gateway from writing, and several gateways from replacing a dead leader](slow-witnesses-stop-the-catalog.md) | Q8, Q10 | fixed |
 | HANG | [A single gateway did not start after a torn write, and accepting the damage often did not work](torn-entry-stopped-the-only-gateway.md) | B11 | fixed |
+| HANG | [Two branches of a resumed leader stopped the catalog although a gateway knew which was committed](two-branches-stopped-the-catalog-though-one-was-committed.md) |  | fixed |
 | HANG | [A worker at a former gateway's address kept its vote from ever being replaced](worker-at-a-gateways-address-kept-its-vote.md) |  | fixed |
 | HANG | [A worker whose joining was lost in a recovery stayed out, and nothing said so](worker-stayed-out-after-a-recovery.md) | H10 | fixed |
 | PROMISE | [`weft away` allowed a stop that halted the catalog](away-allowed-a-stop-that-halted-the-catalog.md) | Q6 | fixed |
 | PROMISE | [One flipped bit in a copy of a node's identity passed for a newer format, and stopped the node](flipped-bit-passed-for-a-newer-format.md) |  | fixed |
-| PROMISE | [`weft status` shows a gateway as well although the others cannot reach its port P+400](gateway-cut-from-the-log-is-shown-as-well.md) |  | **open** |
+| PROMISE | [For a moment after an absence was confirmed, a second node could still be cleared to stop](fresh-absence-cleared-a-second-stop.md) |  | fixed |
+| PROMISE | [`weft status` showed a gateway as well although the others could not reach its port P+400](gateway-cut-from-the-log-is-shown-as-well.md) |  | fixed |
 | PROMISE | [Without a majority, listings took up to 76 s to fail](listings-took-a-minute-to-fail.md) | H8 | fixed |
 | PROMISE | [A gateway's folder at another address silently became a worker, and its seat could never be filled](moved-gateway-lost-its-vote.md) | B15 | fixed |
 | PROMISE | [A new gateway took the vote of one that had just come back, and a dead one kept its own](new-gateway-took-the-vote-of-a-returning-one.md) |  | fixed |
 | PROMISE | [One rack could get most of the witnesses, so that its loss stopped the catalog](one-rack-had-most-witnesses.md) | Y10 | fixed |
 | PROMISE | [Without a majority, many statements that were sent at once took minutes to fail](queued-statements-outlasted-an-outage.md) |  | fixed |
+| PROMISE | [Without a majority, writes that had queued took over a minute to fail](queued-writes-outlasted-an-outage.md) | A3 | fixed |
 | PROMISE | [A node whose clock was reset could not join over encrypted links](reset-clock-keeps-a-node-out-of-encrypted-links.md) |  | fixed |
 | PROMISE | [With one of three gateways down, restarting a second stopped the catalog, although workers were running](restart-with-a-gateway-down-stopped-the-catalog.md) |  | fixed |
 | PROMISE | [In a cluster without workers, with one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
@@ -114,9 +121,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A cast of json_parse saw the text instead of the JSON](cast-of-parsed-json-saw-the-raw-text.md) |  | fixed |
 | WRONG | [Chance in a lateral join or in a table function's argument was overlooked](chance-was-overlooked-in-a-plan.md) | O4 | fixed |
 | WRONG | [Trino's JavaScript client got no rows from a repeated query or a lookup](clients-missed-rows-in-the-first-reply.md) |  | fixed |
+| WRONG | [`system.runtime.queries` showed a committed write as failed](committed-write-was-listed-as-failed.md) |  | fixed |
 | WRONG | [A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column](comparison-of-rows-was-taken-for-never-null.md) | D3 | fixed |
 | WRONG | [A NULLIF or a CASE among the items of an IN list changed the answer for the other items](computed-item-of-a-list-overwrote-the-value.md) |  | fixed |
 | WRONG | [The console rounded times to milliseconds](console-rounded-times.md) |  | fixed |
+| WRONG | [`date_diff` counted a unit that lacked less than a millisecond](date-diff-counted-an-incomplete-unit.md) |  | fixed |
 | WRONG | [A filter on a text cast to a date lost the years that do not have four digits](dates-as-texts-were-lost-outside-four-digits.md) |  | fixed |
 | WRONG | [A decimal just beyond the middle of two reals became the farther one](decimal-became-the-farther-real.md) |  | fixed |
 | WRONG | [Two different subqueries were taken for one](different-subqueries-were-taken-for-one.md) |  | fixed |
@@ -156,6 +165,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A constant NaN took the branch for NaN in a simple CASE](nan-took-its-own-branch-of-a-case.md) |  | fixed |
 | WRONG | [from_unixtime took NaN for the first moment of 1970](nan-was-the-first-moment-of-1970.md) |  | fixed |
 | WRONG | [A JSON number such as 1.0E10 differed from itself once it had been extracted](one-json-number-gets-two-spellings.md) |  | fixed |
+| WRONG | [The order of a table's columns decided which tied row a source took](order-of-columns-decided-a-tie.md) |  | fixed |
 | WRONG | [Between precise timestamps with a zone, days and months were counted in UTC](precise-timestamps-counted-months-in-utc.md) |  | fixed |
 | WRONG | [`PREPARE` swapped the parameters of `trim`](prepare-swapped-the-parameters-of-trim.md) |  | fixed |
 | WRONG | [A `WITH` query or a view that a statement used twice had two results](query-used-twice-had-two-results.md) |  | fixed |
@@ -169,7 +179,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [The rows of ORDER BY with FETCH FIRST WITH TIES came unsorted](rows-with-ties-came-unsorted.md) |  | fixed |
 | WRONG | [A sequence of precise timestamps went beyond its end](sequence-of-timestamps-passed-its-end.md) |  | fixed |
 | WRONG | [A shared answer kept yesterday's date in a zone with an odd offset](shared-answer-kept-yesterdays-date.md) |  | fixed |
+| WRONG | [A shared answer could outlive the version that it was read from](shared-answer-outlived-its-version.md) |  | fixed |
 | WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
+| WRONG | [A write under a clock that was set back can change what `FOR TIMESTAMP AS OF` shows of a quiet table](slow-clock-changes-a-quiet-tables-past.md) |  | **open** |
 | WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
 | WRONG | [Around a subquery with an OFFSET, FETCH FIRST WITH TIES gave other rows](ties-were-chosen-among-skipped-rows.md) |  | fixed |
 | WRONG | [A time of day was taken to be later than 23:59:59.999](time-of-day-compared-with-the-last-second.md) |  | fixed |
@@ -179,7 +191,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
 | WRONG | [Two distinct counts over an Iceberg table lost the group whose key is NULL](two-distinct-counts-lost-the-group-of-null.md) |  | fixed |
 | WRONG | [width_bucket put a value that was within its bounds outside them](value-within-the-bounds-had-no-bucket.md) |  | fixed |
-| WRONG | [The variance of numbers beyond 1e154 is NaN](variance-of-huge-numbers-is-nan.md) |  | **open** |
+| WRONG | [Equal numbers had a variance, which was NaN beyond 1e154](variance-of-huge-numbers-is-nan.md) |  | fixed |
 | WRONG | [A view of a star gave other rows once its table had gained a column](view-of-a-star-changed-its-rows.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
@@ -191,16 +203,19 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [On full disks, versions that were no longer kept never freed their room](full-disks-keep-expired-versions.md) | Y4 | fixed |
 | HANG | [A cast of a number with a huge exponent to a decimal did not end](huge-exponent-held-up-a-cast.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
-| PROMISE | [A busy gateway forgets a result whose reader pauses for ten seconds before its last reply](busy-gateway-forgets-a-result-that-is-being-read.md) |  | **open** |
-| PROMISE | [Statements run out of memory when nodes' clocks are months or years apart](clocks-years-apart-fail-statements.md) |  | **open** |
+| PROMISE | [A busy gateway forgot a result whose reader paused for ten seconds before its last reply](busy-gateway-forgets-a-result-that-is-being-read.md) |  | fixed |
+| PROMISE | [Statements ran out of memory when nodes' clocks were months or years apart](clocks-years-apart-fail-statements.md) |  | fixed |
 | PROMISE | [Comparing a timestamp's day with a date that no timestamp reaches failed](comparison-with-a-date-beyond-all-timestamps-fails.md) |  | fixed |
+| PROMISE | [`current_user` got an internal error beside an aggregate](current-user-failed-beside-an-aggregate.md) |  | fixed |
+| PROMISE | [`weft sql` printed an array's decimals with exponents in CSV](decimals-in-arrays-were-printed-with-exponents.md) |  | fixed |
 | PROMISE | [A DELETE failed with an internal error beside a widening and an INSERT](delete-fails-beside-a-widening.md) | M4 | fixed |
 | PROMISE | [A statement that waited for an equal one was refused after two minutes](follower-of-a-long-query-was-refused.md) | O6 | fixed |
 | PROMISE | [JDBC could not read the metadata of a prepared `TRAIN`](jdbc-could-not-describe-a-training.md) |  | fixed |
 | PROMISE | [`JOIN LATERAL ... USING` gave an internal error](lateral-with-using-was-an-internal-error.md) |  | fixed |
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |
 | PROMISE | [A part of a text failed if its length was near the greatest integer](longest-substring-failed.md) |  | fixed |
-| PROMISE | [With passwords, npm's client cannot cancel its statement](npm-client-cannot-cancel-with-passwords.md) |  | **open** |
+| PROMISE | [A lookup's lost reply could not be fetched again after a collection](lost-reply-of-a-lookup-went-with-a-collection.md) |  | fixed |
+| PROMISE | [With passwords, npm's client could not cancel its statement](npm-client-cannot-cancel-with-passwords.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
 | PROMISE | [A prepared view was stored with its question mark](prepared-view-kept-its-question-mark.md) |  | fixed |
 | PROMISE | [With all workers down, a query failed without saying that it can be retried](query-without-workers-gave-no-advice.md) |  | fixed |
@@ -211,11 +226,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A recursion over a ranked view had too many stages](shared-results-used-up-the-stages.md) | O10 | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A gateway whose clock was behind refused reads of recent moments](slow-gateway-takes-the-past-for-the-future.md) |  | fixed |
-| PROMISE | [A small `INSERT` into a table without a layout can write a file on each node](small-insert-writes-a-file-on-each-node.md) | M6 | **open** |
-| PROMISE | [A few unusual statements get an internal error](some-statements-get-an-internal-error.md) |  | **open** |
-| PROMISE | [Some views of `*` go stale when a column is added](some-views-of-a-star-go-stale.md) |  | **open** |
+| PROMISE | [A small `INSERT` into a table without a layout left a file from each node](small-insert-writes-a-file-on-each-node.md) | M6 | fixed |
+| PROMISE | [A few unusual statements got an internal error](some-statements-get-an-internal-error.md) |  | fixed |
+| PROMISE | [Some views of `*` went stale when a column was added](some-views-of-a-star-go-stale.md) |  | fixed |
 | PROMISE | [A worker merged nothing until a query had reached it](started-workers-merged-nothing.md) | Y8 | fixed |
-| PROMISE | [A query that is stopped while it fills a shared cache fails those that wait for the same entry](stopped-loader-fails-those-that-wait-for-it.md) |  | **open** |
+| PROMISE | [A recursion whose step reads its rows twice through an inner `WITH` takes very long to plan](step-that-reads-its-rows-twice-is-planned-for-minutes.md) |  | **open** |
+| PROMISE | [A query that was stopped while it filled a shared cache failed those that waited for the same entry](stopped-loader-fails-those-that-wait-for-it.md) |  | fixed |
 | PROMISE | [A node that was stopped failed others' statements with an internal error](stopping-node-gave-an-internal-error.md) |  | fixed |
 | PROMISE | [A read of a dropped model's tag was told to name the version by its number](tag-of-a-dropped-model.md) |  | fixed |
 | PROMISE | [A model's query was refused if it chose rows with ties that held a map](ties-over-maps-were-refused-in-a-source.md) |  | fixed |
@@ -234,6 +250,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [A backup left out sound versions whose lost encoding the target had](backup-left-out-sound-versions.md) |  | fixed |
+| LOSS | [A backup that had lost its list or its index vanished without a word](backup-that-lost-a-half-vanished.md) |  | fixed |
 | LOSS | [A folder that was copied into place was empty after a loss of power](copied-folder-was-not-synced.md) |  | fixed |
 | LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
 | LOSS | [Copy groups were forgotten while their manifest was unread](copy-groups-were-forgotten-beside-an-unread-manifest.md) |  | fixed |
@@ -258,8 +275,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [The drain of all holders of a file asked for a machine that would not help](drain-of-all-holders-asked-for-another-machine.md) |  | fixed |
 | HANG | [An empty copy group held up the drain of two dead nodes](empty-group-held-up-the-drain-of-two-dead-nodes.md) |  | fixed |
+| HANG | [A gateway did not start on a full disk that had no kept files](full-disk-kept-a-gateway-from-starting.md) |  | fixed |
 | HANG | [`DRAIN NODE` and `weft drain --no-wait` never removed a gateway](gateway-left-only-when-drained-twice.md) |  | fixed |
-| HANG | [`weft local start` hung beside a full or a draining node](local-start-hung-beside-an-avoided-node.md) |  | fixed |
+| HANG | [`weft local start` hung beside a node that was full, draining or away](local-start-hung-beside-an-avoided-node.md) |  | fixed |
 | HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
 | HANG | [A dead node could not be drained, nor a dead gateway replaced, while a long job ran](running-job-held-up-the-drain-of-a-dead-node.md) |  | fixed |
@@ -272,7 +290,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [One damaged index blocked the other backups](damaged-index-blocked-other-backups.md) |  | fixed |
 | PROMISE | [A drain that lacked a majority of the nodes waited without saying why](drain-without-a-majority-was-silent.md) |  | fixed |
 | PROMISE | [While a gateway is down, dropping an older table frees no space](drop-frees-nothing-while-a-gateway-is-down.md) |  | **open** |
-| PROMISE | [A restore that does not fit, or is cancelled, keeps its room for a day](failed-restore-keeps-disks-full.md) |  | **open** |
+| PROMISE | [A restore that did not fit, or was cancelled, kept its room for a day](failed-restore-keeps-disks-full.md) |  | fixed |
+| PROMISE | [A former member's notice refused every backup that needed one of its files](former-members-notice-refused-backups.md) |  | fixed |
 | PROMISE | [A full disk under the sampled rows was a bus error, which failed the job for good](full-disk-under-sampled-rows-was-a-bus-error.md) | I2 | fixed |
 | PROMISE | [Files were collected that a gateway which was taken for down had just been told of](gateway-was-sent-more-than-a-round-knew.md) |  | fixed |
 | PROMISE | [A gateway whose disk was failing was still given rows to write](gateway-with-a-bad-disk-was-given-rows-to-write.md) |  | fixed |
@@ -280,11 +299,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [After a long pause of its gateway, a read was told that its data was lost](lapsed-pin-was-reported-as-a-lost-file.md) | H3 | fixed |
 | PROMISE | [An old version's lost encoding or held-out rows failed every backup](lost-encoding-of-an-old-version-failed-backups.md) |  | fixed |
 | PROMISE | [One lost manifest stopped the collection of every file that was older than the leader](lost-manifest-stopped-collection.md) | B16 | fixed |
-| PROMISE | [A lost terminal, or one broken connection, cancels a backup](lost-terminal-cancels-a-backup.md) |  | **open** |
+| PROMISE | [A lost terminal, or one broken connection, cancelled a backup](lost-terminal-cancels-a-backup.md) |  | fixed |
 | PROMISE | [A lost version whose manifest filled a gap in a history failed every later backup to the same folder](lost-version-that-filled-a-gap-failed-backups.md) |  | fixed |
-| PROMISE | [One nearly full disk fails every large write](nearly-full-disk-fails-large-writes.md) |  | **open** |
+| PROMISE | [One nearly full disk failed every large write](nearly-full-disk-fails-large-writes.md) |  | fixed |
 | PROMISE | [One large sort filled a node's disk, and stopped everybody's writes](one-sort-filled-a-nodes-disk.md) | G10 | fixed |
 | PROMISE | [An outage of the catalog could fail an `INSERT` as an internal error](outage-under-the-store-was-an-internal-error.md) |  | fixed |
+| PROMISE | [A restore of one table or model guessed its records from their keys](partial-restore-guessed-its-records.md) |  | fixed |
 | PROMISE | [The wait for a third copy began again whenever every gateway restarted](restarts-put-off-the-third-copy.md) |  | fixed |
 | PROMISE | [A restore gave up after trying a few nodes with dead disks, though others were sound](restore-gave-up-on-a-few-dead-disks.md) |  | fixed |
 | PROMISE | [`weft restore` committed versions with one copy, and `min_copies` said 2](restored-versions-claimed-more-copies-than-they-had.md) | I3 | fixed |
@@ -294,6 +314,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A gateway that ran, but whose catalog stood still, stopped the deletion of every file in the cluster](stuck-gateway-stopped-all-collection.md) |  | fixed |
 | PROMISE | [Files that could not be fetched starved the repair of last copies](unreachable-files-starved-repair.md) |  | fixed |
 | PROMISE | [Views of `SELECT *` broke when an upgrade added columns](views-of-a-star-broke-on-new-columns.md) |  | fixed |
+| PROMISE | [A write that only nodes on replaced disks could take was refused without a remedy](write-beside-stand-ins-named-no-remedy.md) |  | fixed |
 | PROMISE | [A write-off passed over dropped tables and old versions](write-off-passed-over-dropped-tables.md) |  | fixed |
 
 ## Models
@@ -312,6 +333,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [The ONNX export of an 8-bit model gave another class in 1% of the rows](an-onnx-export-left-out-the-rounding-to-8-bits.md) |  | fixed |
 | WRONG | [The AUC ignored the rows' weights](auc-ignored-weights.md) |  | fixed |
 | WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
+| WRONG | [A category that only held-out ids have was scored with random weights](categories-of-held-out-ids-kept-random-weights.md) |  | fixed |
 | WRONG | [A model with class weights was published and stopped by a loss without them](class-weights-misled-publishing.md) |  | fixed |
 | WRONG | [A column that was constant in training had a random effect later](constant-column-had-a-random-effect.md) |  | fixed |
 | WRONG | [Copies of a row were fed together, so a large source of repeated rows trained a bad model](copies-of-a-row-were-fed-together.md) |  | fixed |
@@ -334,6 +356,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Probabilities got a softmax if they summed to 1 only for rows that can occur](made-up-rows-took-probabilities-for-logits.md) |  | fixed |
 | WRONG | [A source with map_agg gave other weights on every run](map-agg-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [A source's mean of intervals depended on the order of its rows](mean-of-intervals-depended-on-the-order-of-rows.md) |  | fixed |
+| WRONG | [`evaluate` made a partition of no rows, and `feature_importance` gave NaN for rows without weight](measures-of-no-rows-gave-a-row.md) |  | fixed |
 | WRONG | [A source with a NEAREST join gave other weights on every run](nearest-join-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [That a number was NULL could not be learned](null-number-could-not-be-learned.md) |  | fixed |
 | WRONG | [Numbers became keys or classes in silence](numbers-became-keys-or-classes-in-silence.md) |  | fixed |
@@ -343,9 +366,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [ONNX lost a label's digits, and did not know padded text](onnx-lost-digits-and-padded-text.md) |  | fixed |
 | WRONG | [A source could call random() in the argument of a table function](random-in-a-table-functions-argument.md) |  | fixed |
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
+| WRONG | [A refit or an import of an older version was published with other predictions](refit-of-an-older-transform-was-published.md) |  | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored version predicted otherwise than its original](restored-version-predicted-otherwise.md) |  | fixed |
-| WRONG | [Rows change sides in a holdout when ids such as `'007'` become numbers](rows-change-sides-when-a-text-loses-its-spelling.md) |  | **open** |
+| WRONG | [Rows changed sides, and derived features their meaning, when a column got another type](rows-change-sides-when-a-text-loses-its-spelling.md) |  | fixed |
 | WRONG | [Held-out rows changed sides when a column got another type](rows-changed-sides-with-a-type.md) | S1, T5 | fixed |
 | WRONG | [A job's counts left out the rows that a condition held out](rows-held-out-by-a-condition-were-not-counted.md) | T9 | fixed |
 | WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
@@ -385,7 +409,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [JDBC's `executeUpdate` threw after `CREATE MODEL` or `TRAIN` had taken effect](jdbc-update-failed-after-training.md) | H7 | fixed |
 | PROMISE | [A job that ran across the upgrade went on without a word if a mended fault of the SQL engine had changed its rows](job-across-an-upgrade-mixes-mended-rows.md) |  | fixed |
 | PROMISE | [A job failed at its first check of the held-out rows, for want of memory that it held itself](job-held-the-memory-of-its-own-check.md) |  | fixed |
+| PROMISE | [NULL labels among the rows that a condition held out withheld every night](late-labels-in-a-holdout-withheld-every-night.md) |  | fixed |
 | PROMISE | [A limit came after scoring unless every column was selected](limit-came-after-scoring.md) |  | fixed |
+| PROMISE | [`CREATE MODEL` does not find a column whose name has an `İ`](model-does-not-find-a-dotted-capital-i.md) |  | **open** |
 | PROMISE | [A model on another user's view was refused once the table was large](model-on-a-large-shared-view-was-refused.md) | G4 | fixed |
 | PROMISE | [A label of NaN became a class](nan-label-became-a-class.md) | F12 | fixed |
 | PROMISE | [In a source of over two million rows, no key was rare](no-key-was-rare-in-a-large-source.md) | S3 | fixed |
@@ -396,15 +422,18 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
+| PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | **open** |
 | PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |
 | PROMISE | [A column without a name stopped a model once its source was sliced](unnamed-column-stopped-a-grown-source.md) | F8 | fixed |
 | PROMISE | [A model with a holdout, rows that repeat and a column without a name could not be trained](unnamed-column-stopped-a-holdout-of-copies.md) |  | fixed |
+| PROMISE | [A widening was withheld once its attached source had changed](widening-was-withheld-without-its-attached-rows.md) |  | fixed |
 | PROMISE | [`weft_models_withheld` fell to 0 once the job of a withheld result was forgotten](withheld-result-was-forgotten-with-its-job.md) |  | fixed |
 
 ## Loading, backups and attached catalogs
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [An `ALTER TABLE` during the planning of an Iceberg write moved values into other columns](alter-during-planning-moved-values-between-columns.md) |  | fixed |
 | LOSS | [A write to a shared folder was confirmed before its files were synced](attached-writes-were-not-synced.md) | E4 | fixed |
 | LOSS | [A backup deleted the last copy of a lost version, if that had got its third copy since the backup before](backup-deleted-a-version-that-had-got-its-third-copy.md) |  | fixed |
 | LOSS | [Through an Iceberg catalog service, a drop or a search for orphans deleted other programs' files, and checksums were not compared](catalog-service-deletes-foreign-files.md) |  | fixed |
@@ -439,6 +468,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A locale that is not installed made a load skip files, and an unload run another query](locale-mangled-names-and-arguments.md) | W1, W18 | fixed |
 | LOSS | [A search for orphans deleted the data of another Iceberg table in the same folder, if the catalog did not list that table](lodger-outside-the-catalog-is-not-seen.md) |  | fixed |
 | LOSS | [A search for orphans deleted the data files of another Iceberg table below its folder data](nested-table-lost-its-data-files.md) |  | fixed |
+| LOSS | [A NULL in a required element or field made an Iceberg table unreadable](null-in-a-required-field-broke-an-iceberg-table.md) |  | fixed |
 | LOSS | [Four forms of Parquet were not read as their writers meant](parquet-meant-something-else.md) | W4, W5, W6, W15 | fixed |
 | LOSS | [A commit that was paused before its last step landed on the next Iceberg table of that name](paused-commit-landed-on-the-next-table.md) |  | fixed |
 | LOSS | [A read finished an earlier drop in a copy of the table](read-finished-a-drop-in-a-copy.md) | U4, U6 | fixed |
@@ -464,6 +494,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A version or a folder that could not be read counted as another table's, or as absent](unread-version-counted-as-another-tables.md) | U1, U2, U3 | fixed |
 | LOSS | [unregister_table deleted every version of an Iceberg table in a folder](unregistering-destroyed-an-iceberg-table.md) | E2 | fixed |
 | LOSS | [Under a truncation of a width above 2^30, filters missed rows of an Iceberg table](very-wide-truncation-hid-rows.md) |  | fixed |
+| LOSS | [Widening a row of an Iceberg table emptied each field whose name has a capital](widening-a-row-emptied-fields-with-capitals.md) |  | fixed |
 | LOSS | [A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name](withdrawn-creation-deleted-the-next-table.md) |  | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
 | WRONG | [One bad row ended the doubt about its column](bad-rows-hid-doubts.md) | W2 | fixed |
@@ -475,12 +506,15 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [One row that was cut off inside its quotes took thousands of good rows with it, and counted as one bad row](cut-off-row-swallowed-good-ones.md) | E22 | fixed |
 | WRONG | [Damaged Parquet was loaded, and could then break every answer that read it](damaged-parquet-was-loaded.md) | E20 | fixed |
 | WRONG | [--date-order mdy was ignored for dates with dots](date-order-was-ignored-for-dots.md) | E13 | fixed |
+| WRONG | [The default of a field that was added to an Iceberg row was read as NULL](default-of-a-nested-field-was-read-as-null.md) |  | fixed |
+| WRONG | [A `DELETE` of an Iceberg partition reported too few rows, or a negative number](delete-of-a-partition-subtracted-stale-deletions.md) |  | fixed |
 | WRONG | [A `DELETE` of whole files reported another statement's count](delete-reported-another-statements-count.md) | U13 | fixed |
 | WRONG | [Early times and dates in ORC moved between engines](early-times-in-orc-moved-between-engines.md) | U9 | fixed |
 | WRONG | [A file outside the sample of 16 was silently forced into an attached table's types](files-outside-the-sample-were-converted.md) | E9 | fixed |
 | WRONG | [Read through its folder, a catalog service's Iceberg table could show a version that was never committed](folder-shows-a-version-that-its-service-never-committed.md) |  | fixed |
 | WRONG | [A folder of Parquet left out linked partitions, moved files and emptied files without a word](folder-table-skipped-files.md) | E11 | fixed |
 | WRONG | [With decimal commas in the files, the folder `rate=1.125` gave 1125 beside `rate=0.5`](folders-fraction-became-thousands.md) |  | fixed |
+| WRONG | [One long text of the last character of Unicode hid the other rows of its file of ORC](greatest-text-hid-rows-of-orc.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg delete file brought a deleted row back and hid another](iceberg-delete-files-were-read-unchecked.md) |  | fixed |
 | WRONG | [A flipped bit in an Iceberg table became another value, and a catalog service's tables had no check of values](iceberg-pages-were-read-unchecked.md) |  | fixed |
 | WRONG | [The import of a program that changes with the iteration predicted otherwise](import-of-a-changing-program-predicted-otherwise.md) |  | fixed |
@@ -527,6 +561,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [A Parquet file with a large footer ended nodes, or was called damaged](large-footers-ended-nodes.md) | W9, W10 | fixed |
 | CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |
 | PROMISE | [An array of PostgreSQL with a word such as `lovin'` was refused](apostrophe-in-an-array-was-refused.md) |  | fixed |
+| PROMISE | [A column named `_row_id` cannot be read from an Iceberg table of Avro](avro-column-named-row-id-cannot-be-read.md) |  | **open** |
 | PROMISE | [A backup sent its files to S3 without a checksum](backup-sent-no-checksum.md) |  | fixed |
 | PROMISE | [A backup to an address of S3 was confirmed, and lay in a local folder](backup-to-an-address-landed-in-a-local-folder.md) |  | fixed |
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
@@ -535,11 +570,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A gateway that died while it created an Iceberg table left a folder that had to be deleted by hand](dead-creation-blocks-its-iceberg-folder.md) |  | fixed |
 | PROMISE | [A gateway that died at any point in dropping a folder of Parquet blocked that table's name](dead-drop-blocked-a-folders-name.md) |  | fixed |
 | PROMISE | [After a gateway died in dropping a folder of Parquet, no table of that name could be made until a file was deleted by hand](dead-drop-left-a-marker-to-delete-by-hand.md) |  | fixed |
+| PROMISE | [The default of a decimal failed the writes to an Iceberg table](default-of-a-decimal-failed-iceberg-writes.md) |  | fixed |
 | PROMISE | [A `DELETE` by equality was refused on an Iceberg table of Avro whose partitions hold one value each](deletion-by-equality-from-avro-can-be-refused.md) |  | fixed |
 | PROMISE | [`DROP TABLE` in an attached folder was said to have failed although the table was gone](drop-in-a-folder-failed-after-it-had-taken-effect.md) |  | fixed |
 | PROMISE | [A backup that had filled its disk blocked all later ones](failed-backup-blocked-later-ones.md) | E27 | fixed |
 | PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
 | PROMISE | [An IN of texts failed once an Iceberg table had a partition of NULL](iceberg-list-failed-beside-the-partition-of-null.md) |  | fixed |
+| PROMISE | [A join on a field by which an Iceberg table is bucketed failed with a Java error](join-on-a-bucketed-field-failed.md) |  | fixed |
 | PROMISE | [A large write to a sorted Iceberg table refuses a time within the last second of 1969](large-sorted-write-refuses-the-last-second-of-1969.md) |  | **open** |
 | PROMISE | [The name of a later partition kept an old Iceberg version from being read](later-partition-kept-an-old-iceberg-version-from-being-read.md) |  | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
@@ -551,6 +588,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A rollback to equality deletes whose key had been dropped made an Iceberg table unreadable](rollback-brought-back-deletes-without-their-key.md) |  | fixed |
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [CSV as spreadsheets and Spark save it was refused or got other columns](saved-csv-was-refused.md) |  | fixed |
+| PROMISE | [An Iceberg write that a change of format or type overtakes can report an unknown outcome](some-overtaken-iceberg-writes-are-left-in-doubt.md) |  | **open** |
 | PROMISE | [A sorted table of Parquet refused the early times that only ORC should](sorted-parquet-refused-early-times.md) |  | fixed |
 | PROMISE | [Sound files were refused](sound-files-were-refused.md) | W17 | fixed |
 | PROMISE | [Sound Iceberg tables were refused as shortened](sound-iceberg-tables-were-called-shortened.md) |  | fixed |
@@ -627,6 +665,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A gateway that was cut off called a new password wrong](new-password-was-called-wrong.md) |  | fixed |
 | PROMISE | [Restoring a backup of an earlier release hides the inputs of its models that read a view](old-backups-change-who-sees-inputs.md) |  | **open** |
 | PROMISE | [A model's owner lost its inputs when the former author of his view ceased to be an administrator](owner-lost-his-model-when-a-views-author-left.md) |  | fixed |
+| PROMISE | [A model's owner was refused its contents once the table behind its view was dropped](owner-was-refused-behind-a-view-without-its-table.md) |  | fixed |
 | PROMISE | [A role or another user's name in a header gave HTTP 500, and no line in the audit log](refused-headers-gave-a-server-error.md) | G24 | fixed |
 | PROMISE | [After a restore, analysts could no longer see the inputs of models that read a view](restore-took-rights-to-models-of-views.md) | E28 | fixed |
 | PROMISE | [After a restore, a user whose name had been reused did not count as having started her own jobs](restored-user-lost-sight-of-her-jobs.md) |  | fixed |
@@ -644,6 +683,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [While the largest node was down, a search failed its best trial and a schedule skipped its run](absent-node-made-a-model-too-large.md) | X1 | fixed |
 | WRONG | [A page of a mapped scratch file that came back damaged silently changed the weights](damaged-scratch-pages-changed-the-weights.md) | I1 | fixed |
 | WRONG | [What a query had spilled was read back unchecked, so a lost write could change an answer or a job's rows](damaged-spills-changed-answers.md) |  | fixed |
+| WRONG | [One gateway's wrong clock made a job train on other rows](job-read-the-rows-of-a-wrong-date.md) |  | fixed |
 | WRONG | [A search passed over a lost latest version, and a worse trial took the model](search-passed-over-a-lost-version.md) | X4 | fixed |
 | HANG | [Beside a dead member, a job whose source failed inside the engine tried again for ever](dead-member-kept-a-broken-source-retrying.md) |  | fixed |
 | HANG | [A view that was too deep to analyse ended all schedules, in silence](deep-view-ended-all-schedules.md) | C9 | fixed |
@@ -661,15 +701,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [`STOP TRAINING` could not stop a job that was scanning for its held-out rows](stop-waited-for-a-scan-of-held-out-rows.md) | H5 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job with `commit_every` that waited for its next spool](stop-waited-for-the-next-scan.md) | C12 | fixed |
 | HANG | [A job whose scan was too large for a gateway's heap did not fail while its own `TRAIN` waited for it](waiting-train-kept-its-job-from-failing.md) |  | fixed |
+| PROMISE | [An announced absence cost iterations if the job's `commit_every` was large](away-leader-did-not-wait-for-a-rare-commit.md) |  | fixed |
 | PROMISE | [A gateway went on after it had run out of memory in the midst of a change to its catalog](catalog-went-on-after-running-out-of-memory.md) |  | fixed |
+| PROMISE | [A job failed if a check of its held-out rows was dealt to a node that other jobs had filled](check-failed-on-a-node-that-other-jobs-had-filled.md) |  | fixed |
 | PROMISE | [`RESTORE VERSION` published a version whose copies were both corrupt](corrupt-version-was-published.md) | X7 | fixed |
 | PROMISE | [A flipped bit in a message's header delivered a sound block to the wrong operation](damaged-header-misdirected-a-block.md) |  | fixed |
+| PROMISE | [A leader that was deposed while it planned logged `Thread job-driver failed`](deposed-leader-logged-a-failed-thread.md) |  | fixed |
+| PROMISE | [Dropping a tag could take away the version from which a job was computing a lost one](dropped-tag-took-the-start-of-a-replay.md) |  | fixed |
 | PROMISE | [A node that keeps falling silent for a few seconds holds up every query that uses it](flapping-node-holds-up-reads.md) |  | fixed |
 | PROMISE | [One gateway's wrong clock cut timed jobs short, and held up schedules](followers-clock-times-jobs.md) |  | fixed |
 | PROMISE | [A gateway that could not run SQL yet kept the lead, though another could](gateway-without-sql-kept-the-lead.md) |  | fixed |
 | PROMISE | [A job failed when a node's heap was full of something that was no running query](heap-of-no-query-failed-a-job.md) |  | fixed |
 | PROMISE | [A job whose save hung went on computing, committed nothing, and gave no reason](hung-save-went-unnoticed-while-iterations-went-on.md) |  | fixed |
 | PROMISE | [A job or an attempt that ended during a slow sync kept its node from answering for any job](interrupted-sync-held-up-other-jobs.md) |  | fixed |
+| PROMISE | [After faults on busy cores, a small job can leave nodes that are well idle](job-leaves-well-nodes-idle.md) |  | **open** |
 | PROMISE | [A job stood still for a minute and a half when it could not call a worker, and blamed another](job-waited-for-a-node-that-it-could-not-call.md) | A7 | fixed |
 | PROMISE | [A job that ended while it computed a lost version did not name the loss](job-was-silent-about-an-unfinished-replay.md) | X8, X11 | fixed |
 | PROMISE | [A healthy first iteration was shown as a stall](long-first-iteration-was-a-stall.md) |  | fixed |
@@ -680,15 +725,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [One node whose syncs are slow, but take under 30 s, holds up every commit of a job](one-slow-disk-holds-up-every-commit.md) |  | fixed |
 | PROMISE | [A job failed when other queries' spills, or stored files, had filled a disk](others-spills-failed-a-job.md) |  | fixed |
 | PROMISE | [A pause of the leader made a stopped job end without publishing its result](paused-leader-withheld-a-stopped-job.md) |  | fixed |
+| PROMISE | [A job failed for good if its scan had stood in a queue for two minutes](queued-scan-failed-its-job.md) |  | fixed |
 | PROMISE | [A model that was restored on one machine could not be cloned once there were two](repaired-version-could-not-be-cloned.md) |  | fixed |
 | PROMISE | [A schedule ran twice when the clocks went back, and not at all when they went forward](schedule-ran-twice-when-the-clocks-went-back.md) | C18 | fixed |
+| PROMISE | [After a clock was ahead, schedules started nothing for as long](schedule-slept-after-a-fast-clock.md) |  | fixed |
 | PROMISE | [A schedule with a field for the second lost most of its days](schedule-with-seconds-lost-its-days.md) |  | fixed |
 | PROMISE | [`dedicated = true` in the shared `node.conf` took over half of every worker's training memory](shared-settings-halved-workers-memory.md) | H6 | fixed |
 | PROMISE | [A job with a short interval gave up on slow nodes after 15 s, though its first iteration is promised 20 s more](short-interval-ended-before-its-first-iteration.md) |  | fixed |
 | PROMISE | [A node whose folder had a space in its path could not train](space-in-a-nodes-folder-stopped-training.md) |  | fixed |
-| PROMISE | [`STOP TRAINING` drops the iterations since the last commit if a scan for held-out rows outlasts it](stop-during-a-long-check-drops-iterations.md) |  | **open** |
+| PROMISE | [A node that was slow as it left a job was never taken back](spare-was-judged-by-its-old-speed.md) |  | fixed |
+| PROMISE | [`STOP TRAINING` dropped the iterations since the last commit if a scan for held-out rows outlasted it](stop-during-a-long-check-drops-iterations.md) |  | fixed |
+| PROMISE | [A search that is stopped while its result cannot be committed fails, and loses its trials](stop-during-an-outage-loses-a-search.md) |  | **open** |
 | PROMISE | [`STOP TRAINING` gave up a save that was getting on, and with it the unsaved iterations](stop-gave-up-a-slow-save.md) |  | fixed |
 | PROMISE | [After one long wait, a timed job ended long before its time](timed-job-ended-early-after-a-wait.md) | X5 | fixed |
+| PROMISE | [A search threw its best trial away where it could have kept it](timed-search-failed-with-time-to-repeat-its-leader.md) |  | fixed |
 | PROMISE | [`TO VERSION`, sent again while it computed a lost version, was refused](to-version-was-refused-during-a-replay.md) | X12 | fixed |
 
 ## Limits
@@ -709,6 +759,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [Picking one row from a small table of wide rows ended the node that read it](lookup-of-a-wide-row-ended-the-gateway.md) | D11 | fixed |
 | CRASH | [Each language that a client made up stayed in the nodes' heaps for good](made-up-languages-stayed-in-the-heap.md) |  | fixed |
 | CRASH | [`CREATE MODEL` over hundreds of long vectors ended the gateway](many-long-vectors-ended-the-survey.md) |  | fixed |
+| CRASH | [A `GROUP BY` with very large states can end a node that has many cores and little memory](many-threads-use-up-the-spare-regions.md) |  | **open** |
 | CRASH | [One cast of a constant to wide rows could end the gateway](one-constant-cast-ended-the-gateway.md) | J3 | fixed |
 | CRASH | [Storing a row whose columns all repeated one large value ended the node](one-huge-row-ended-its-writer.md) |  | fixed |
 | CRASH | [Scoring one row with a long bag ended the gateway](one-long-bag-ended-the-gateway.md) | V11 | fixed |
@@ -734,16 +785,19 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The memory of a node with a far-off clock was not watched](far-off-clock-hid-a-nodes-memory.md) |  | fixed |
 | PROMISE | [A long statement that had ended could hold its share of the gateway's memory for another half minute](forgotten-statements-held-memory-for-planning.md) |  | fixed |
 | PROMISE | [A node went on after its heap had been full, if that had not yet grown to its limit](heap-that-was-full-below-its-limit-went-unnoticed.md) |  | fixed |
+| PROMISE | [A burst of calls left dozens of sockets open for minutes](idle-connections-outlasted-their-burst.md) |  | fixed |
 | PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |
 | PROMISE | [A file of Parquet was refused because one of its lists was long, and one of its texts](long-list-beside-a-long-text-was-refused.md) |  | fixed |
 | PROMISE | [A long row pattern failed as if its node had](long-row-pattern-blamed-a-node.md) |  | fixed |
 | PROMISE | [Picking one row from an Iceberg table of ORC can fail for memory](lookup-of-a-wide-row-of-orc-fails.md) |  | **open** |
+| PROMISE | [A node keeps the memory of its largest share of a job, and no long night has passed](node-keeps-the-memory-of-its-largest-share.md) |  | **open** |
 | PROMISE | [One idle statement could hold all the memory for long statements, and keep even `admin` out](one-user-held-the-memory-for-long-statements.md) | G17 | fixed |
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
 | PROMISE | [The planning of a task was not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | fixed |
 | PROMISE | [A small node's resident memory creeps up for hours under a steady load](resident-memory-creeps-through-a-night.md) |  | **open** |
-| PROMISE | [The text behind the catalog `tpch` takes 300 MB that no budget counts](sample-text-is-outside-the-nodes-memory.md) |  | **open** |
+| PROMISE | [The text behind the catalog `tpch` took 300 MB that no budget counted](sample-text-is-outside-the-nodes-memory.md) |  | fixed |
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
+| PROMISE | [The kernels' working memory piled up from attempt to attempt](scratch-of-ended-threads-piled-up.md) |  | fixed |
 | PROMISE | [A dedicated gateway of under 1.3 GB refused to import vectors of over 1 MB](small-dedicated-gateway-refused-vectors.md) |  | fixed |
 | PROMISE | [A source whose large joins have only text keys is not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | **open** |
 | PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
