@@ -57,6 +57,10 @@ SELECT transform(ARRAY[JSON '{"p": 1}', JSON '{}'], j -> j.p.bigint()) AS one,
 FROM (VALUES JSON '{"p": 4000}') t(j);
 > one | nested
 > [1, NULL] | [[4319]]
+SELECT transform(ARRAY[JSON '{"p": 3}'], j -> j.p.bigint()) AS number, transform(ARRAY[JSON '{"p": 3}'], j -> j.p) AS text, j.p.bigint() AS outside
+FROM (VALUES JSON '{"p": 9}') t(j) GROUP BY j.p.bigint(), j.p;
+> number | text | outside
+> [3] | [[3]] | 9
 SELECT j.a.bigint() AS a, count(*) AS n FROM (VALUES JSON '{"a": 1}', JSON '{"a": 1, "b": 2}', JSON '{"a": 2}') t(j) GROUP BY AUTO ORDER BY 1;
 > a | n
 > 1 | 2

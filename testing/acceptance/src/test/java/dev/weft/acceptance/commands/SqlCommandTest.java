@@ -7,6 +7,7 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -67,6 +68,14 @@ final class SqlCommandTest {
         assertThat(cluster.weft("sql", "--format=json", "-e", query).out()).isEqualTo("""
                 {"moments":["2026-03-08 02:30:00.123 Asia/Tokyo"],"r":{"x":"1582-10-10","y":"10:00:00.123456","z":7}}
                 """);
+    }
+
+    @Test
+    @KnownBug(value = "json-output-quotes-a-decimal-beside-a-time", failsWith = "\"price\":\"1.50\"")
+    void printsADecimalBesideADateAsANumber() {
+        String query = "SELECT CAST(ROW(1.50, DATE '2026-01-01') AS ROW(price decimal(3, 2), since date)) AS r";
+
+        assertThat(cluster.weft("sql", "--format=json", "-e", query).out()).contains("\"price\":1.50");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.weft.acceptance.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
@@ -28,6 +29,33 @@ final class UnusualStatementsTest {
             sql.run("CREATE MODEL dotted WITH (label = 'y') AS SELECT \"İl\", y FROM t");
 
             assertThat(sql.rows("TABLE dotted.inputs")).hasSize(1);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "deviation-of-numbers-far-apart-is-infinite", failsWith = "Infinity")
+    void numbersFarApartHaveAFiniteDeviation() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("far_apart")) {
+            assertThat(sql.doubleValue("SELECT stddev_pop(x) FROM (VALUES 1e200, -1e200) t(x)"))
+                    .isBetween(0.999e200, 1.001e200);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "long-json-path-before-a-method-is-refused", failsWith = "Invalid function name")
+    void aKeyOfJsonIsConvertedAfterATablesName() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("long_json_path")) {
+            assertThat(sql.longValue("SELECT t.j.a.bigint() FROM (VALUES JSON '{\"a\": 9}') t(j)"))
+                    .isEqualTo(9);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "method-of-an-ungrouped-column-gets-an-internal-error", failsWith = "Internal error")
+    void aMethodOfAnUngroupedColumnIsRefusedAsSuch() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("ungrouped_method")) {
+            assertThatThrownBy(() -> sql.run("SELECT s.length(), count(*) FROM (VALUES ('a', 1)) t(s, g) GROUP BY g"))
+                    .hasMessageContaining("must be an aggregate expression");
         }
     }
 }

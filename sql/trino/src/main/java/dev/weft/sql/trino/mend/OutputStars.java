@@ -8,6 +8,7 @@ import io.trino.sql.analyzer.Field;
 import io.trino.sql.tree.AliasedRelation;
 import io.trino.sql.tree.AllColumns;
 import io.trino.sql.tree.ExistsPredicate;
+import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
@@ -41,6 +42,9 @@ final class OutputStars {
     private final IdentityHashMap<WithQuery, Map<String, WithQuery>> visibleIn = new IdentityHashMap<>();
     private final Set<String> knownAsNew = new HashSet<>();
 
+    /** The names that each star of a first branch would take in today. */
+    private final Set<List<String>> ofFirstBranches = new HashSet<>();
+
     private OutputStars(List<ViewColumn> columns) {
         this.stored = columns.stream()
                 .map(column -> column.name().toLowerCase(ENGLISH))
@@ -63,6 +67,7 @@ final class OutputStars {
         return switch (node) {
             case AllColumns star -> !stars.containsKey(star);
             case ExistsPredicate exists when !Stars.couldChangeRows(exists) -> false;
+            case Query query when query.getQueryBody() instanceof Table -> true;
             case SetOperation operation
             when operation.getRelations().stream().anyMatch(Table.class::isInstance) -> true;
             default -> node.getChildren().stream().anyMatch(this::hasAnotherStar);
@@ -109,7 +114,7 @@ final class OutputStars {
                 .filter(AllColumns.class::isInstance)
                 .map(AllColumns.class::cast)
                 .toList();
-        if (own.stream().anyMatch(star -> !star.getAliases().isEmpty())
+        if (!own.stream().allMatch(OutputStars::canBeNarrowed)
                 || !(way.keepsNames() || (way.keepsPlaces() && own.size() == 1))) {
             return;
         }
@@ -122,6 +127,11 @@ final class OutputStars {
         }
     }
 
+    /** A star such as {@code t.r.*} may stand for the fields of a row, which the engine expands elsewhere. */
+    private static boolean canBeNarrowed(AllColumns star) {
+        return star.getAliases().isEmpty() && star.getTarget().stream().allMatch(Identifier.class::isInstance);
+    }
+
     /** The fields that the star stood for. In doubt those are all, and the engine then finds the view stale. */
     List<Field> narrow(AllColumns star, QuerySpecification select, List<Field> fields) {
         Boolean keepsNames = stars.get(star);
@@ -131,11 +141,15 @@ final class OutputStars {
         if (!keepsNames) {
             return narrowByPlace(star, select, fields);
         }
+        ofFirstBranches.add(namesOf(fields));
         namesOf(fields).stream().filter(name -> !stored.contains(name)).forEach(knownAsNew::add);
         return withoutNew(fields);
     }
 
-    /** Two of three signs must agree: the others have the stored names, the new ones come last, and the first branch has gained them too. */
+    /**
+     * Names tell only if the first branch has the very same columns. Otherwise the new ones must be the last of a single table, and either
+     * the others have the stored names or the first branch has gained them too.
+     */
     private List<Field> narrowByPlace(AllColumns star, QuerySpecification select, List<Field> fields) {
         int width = stored.size() - select.getSelect().getSelectItems().size() + 1;
         if (width < 1 || fields.size() <= width) {
@@ -145,10 +159,16 @@ final class OutputStars {
         List<String> names = stored.subList(place, place + width);
         List<Field> first = fields.subList(0, width);
         List<Field> old = withoutNew(fields);
-        if (namesOf(old).equals(names) || old.equals(first)) {
+        if (namesOf(old).equals(names) && ofFirstBranches.contains(namesOf(fields))) {
             return old;
         }
-        return namesOf(first).equals(names) ? first : fields;
+        return areOfOneTable(fields) && (old.equals(first) || namesOf(first).equals(names)) ? first : fields;
+    }
+
+    /** A table that is joined to itself repeats its names. */
+    private static boolean areOfOneTable(List<Field> fields) {
+        return fields.stream().map(Field::getOriginTable).distinct().count() == 1
+                && Set.copyOf(namesOf(fields)).size() == fields.size();
     }
 
     private List<Field> withoutNew(List<Field> fields) {

@@ -78,8 +78,19 @@ public final class SyntaxMends {
         Analysis analysis = ANALYSIS.get(comparer);
         return Objects.equals(overlookedPartOf(left), overlookedPartOf(right))
                         && jsonKeysOf(left, analysis).equals(jsonKeysOf(right, analysis))
+                        && isKeyOfAnArgument(left, analysis) == isKeyOfAnArgument(right, analysis)
                 ? (Boolean) original.invoke(comparer, left, right)
                 : Boolean.FALSE;
+    }
+
+    /** A lambda's argument may hide a column of the same name. */
+    private static boolean isKeyOfAnArgument(Node node, Analysis analysis) {
+        return node instanceof Expression expression
+                && analysis.getJsonSimplifiedAccessor(expression)
+                        .flatMap(accessor ->
+                                accessor.column().getScope().getRelationId().getSourceNode())
+                        .filter(LambdaExpression.class::isInstance)
+                        .isPresent();
     }
 
     /** The keys that an expression such as {@code j.a.b} looks up. They are written as names, but their case counts. A wildcard is empty. */
