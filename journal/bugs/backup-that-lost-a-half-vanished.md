@@ -13,4 +13,4 @@
 
 **Fix.** A writer marks a date as open before it writes or deletes it, and takes the mark away once it is sure. A half without that mark is a damaged backup: it is listed as such, and nothing that it may need is deleted. A receipt for finished backups would not have covered those that exist already. A target with backups gets its own mark back.
 
-**Cost.** Two more small requests for each backup and expiry. An interrupted writer may leave an empty mark for good. A half that an earlier release left shows as damaged until it expires or is deleted.
+**Cost.** Two more small requests for each backup and expiry. An interrupted writer may leave an empty mark for good. In a backup of format 3, [a lost index is still not noticed](broken-off-backup-of-format-3-blocked-restores.md).

@@ -63,6 +63,9 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     private static final Pattern DATE_NAME = Pattern.compile("(\\d{9}-[\\w-]+)(\\.json\\.gz|\\.files\\.gz)");
     private static final Pattern TIME_IN_NAME = Pattern.compile("\\d{8}T\\d{6}Z");
 
+    /** Format 3 marked nothing as open, and its names do not end with their format. */
+    private static final Pattern NAME_OF_FORMAT_3 = Pattern.compile("\\d{9}-" + TIME_IN_NAME + "-\\p{XDigit}{8}");
+
     /** A backup's index or list is missing, or cannot be understood. That harms no other backup. */
     public static final class Damaged extends ClusterException {
         private Damaged(String message, Exception cause) {
@@ -105,7 +108,11 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     }
 
     private static boolean isFinished(String date, Set<String> names) {
-        return !names.contains(date + OPEN) || names.containsAll(List.of(date + INDEX, date + LIST));
+        if (names.contains(date + OPEN)) {
+            return names.containsAll(List.of(date + INDEX, date + LIST));
+        }
+        // In format 3, a backup or an expiry that broke off left a list alone.
+        return names.contains(date + INDEX) || !NAME_OF_FORMAT_3.matcher(date).matches();
     }
 
     public <T> T index(Dated date, Class<T> type) throws IOException {
@@ -234,7 +241,7 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     /** Writes the list of a backup that follows these. It counts once it is {@linkplain #confirm confirmed}. */
     Dated announce(List<Dated> earlier, String label, FileSet files) throws IOException {
         int count = earlier.isEmpty() ? 0 : Integer.parseInt(earlier.getLast().name(), 0, 9, 10);
-        var date = new Dated("%09d-%s".formatted(count + 1, label));
+        var date = new Dated("%09d-%s-%d".formatted(count + 1, label, DataFormat.CURRENT));
         var bytes = new ByteArrayOutputStream();
         try (var lines = new PrintWriter(new GZIPOutputStream(bytes), false, UTF_8)) {
             files.stream().forEach(lines::println);

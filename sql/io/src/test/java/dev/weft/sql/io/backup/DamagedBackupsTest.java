@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,28 @@ final class DamagedBackupsTest {
 
         Files.move(dir.resolve("aside"), item(damaged, kind));
         assertThat(restore("2020-01-0" + damaged)).isEqualTo(damaged);
+    }
+
+    @Test
+    void aBackupOfFormatThreeThatBrokeOffIsNoDamage() throws Exception {
+        Path list = dir.resolve("backup/dates/000000003-20200103T000000Z-0a1b2c3d.files.gz");
+        Files.move(item(3, "files"), list);
+        Files.delete(item(3, "json"));
+
+        assertThat(backups().list().lines()).hasSize(2);
+        assertThat(restore("")).isEqualTo(2);
+
+        changeAndBackUp(4);
+        assertThat(List.of(list, files.get(2))).noneMatch(Files::exists);
+        assertThat(backups().expire(2)).isEqualTo("Backups expired: 1; kept: 2.");
+    }
+
+    @Test
+    void aNewBackupThatLosesItsIndexIsNotTakenForOneOfFormatThree() throws Exception {
+        changeAndBackUp(4);
+        Files.delete(dir.resolve("backup/dates/" + archive.dates().getLast().name() + ".json.gz"));
+
+        assertThatThrownBy(() -> restore("")).hasMessageContaining("is missing");
     }
 
     @ParameterizedTest
