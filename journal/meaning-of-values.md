@@ -11,6 +11,9 @@
 - The statement that writes the table learns the result only after it has committed.
 - **A pass on the nodes.** Each piece returns the first example of each way of spelling, for each column and each place inside one. A place is dropped once it is beyond doubt, so most of the pass is finding the records.
 
+`NaN` ends no doubt, because pandas writes it for a missing code as well. So `1e5` or `+5` beside nothing but `NaN` may be a code, just as it may alone, and so may the elements of `[+1, +2]`.
+377fade0 made numbers of these. We first listed that difference as a bug, and then kept it as a cost of the one rule.
+
 ## Texts that look like values
 
 What an unload writes must come back, but a new table guesses its types. A file beside the data would not survive a pipe, and a comment would break other readers. So the marks had to be spellings that any reader undoes.

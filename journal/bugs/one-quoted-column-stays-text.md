@@ -7,7 +7,7 @@
 - **Reproduction:** none
 - **Test:** `LoadTest.otherProgramsQuotesMakeNoTextOfASingleColumn`
 
-**How it showed.** The lines `n`, `"1"` and `"2"` gave a `varchar`, with a note, where 377fade0 gave a `bigint`. The name must be a bare word, or be quoted and more than a word. Further columns change nothing if their names are as odd as `"#"`.
+**How it showed.** The lines `n`, `"1"` and `"2"` gave a `varchar`, with a note, where 377fade0 gave a `bigint`. The name must be a bare word, or be quoted and more than a word. Further columns change nothing if their names are as odd as `"#"`. A program that quotes only a first column, as in `"ID",n` over `"1",2`, writes an unload's bytes too.
 
 **Cause.** Such a header cannot be [signed](../meaning-of-values.md#texts-that-look-like-values), and the file is byte for byte the unload of the texts `1` and `2`. Text is the reading that loses nothing.
 
