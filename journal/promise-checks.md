@@ -388,3 +388,20 @@ Each group of fixes was then tried for about half an hour by someone who had not
 | `IcebergFiltersTest` | It no longer read Trino's own files with early times. `SortedWritesTest` does |
 | The store's simulation | All its drains had become forced. It has unforced ones again |
 | The jobs' `Referee` | Looser in two places that the fixes need. It had also lost its limit on added-up declines, which is back |
+
+## The check of 70d82ad7
+
+An independent test ran the outside checker with 64 more rules, each of which rejected a doctored record. No record shows a loss or wrong rows. The machine was overloaded, so none says anything of speed.
+Nobody else has checked the two rules that were loosened. The checker's full disk had left 4.9 GB free on XFS, so only the last four runs had one, and earlier checks probably had none.
+
+| Seed | Nodes / gateways | Loads | Faults | Statements | Result |
+|---|---|---|---|---|---|
+| 101 | 5 / 3 | moments, watch, diaries, stoppers | 21: wrong and jumping clocks, kills, a cut, resets | 8,425 | held |
+| 202 | 5 / 3 | as 203 | 0 | 210 | ended by hand: a probe met an internal error of `current_user` |
+| 203 | 5 / 3 | oracles, nights, quests, lakes, guards, rights, watch | 14: kills, both workers, a drain, cuts, a pause | 6,623 | QUESTS_SOUND broken by a stop beside two absent holders. P183 and P185 broken by the test's own bad SQL, PAGES_TRUTHFUL by the harness's disk that was not full |
+| 304 | 5 / 3 | moments, watch, diaries, nights, quests | 17: two recoveries, old and empty disks, power, away, drains, all clocks | 13,805 | RECOVERS broken: a dead gateway's drain took over 180 s, which is not explained. HISTORY_KEPT broken by refusals while all clocks were an hour back; the rule now excuses refusals by time after such a step |
+| 405 | 6 / 1 | losses, sundries, quests, moments, watch, lakes | 38: frozen and failing disks, power, SIGTERM, undrain, cuts, pauses, kills | 5,516 | held |
+| 506 | 5 / 3 | as 304 | 14: really full disks, drains, resets | 17,684 | held |
+| 607 | 5 / 3 | as 304 | 10: the sequence before lead 1, twice | 11,974 | drains ended in 138 and 134 s. TIMES_TRUE broken by dates given while all clocks were wrong; the rule now excuses those |
+| 708 | 5 / 3 | races, allotments, lives, losses, sundries, watch | 25: full disks, two recoveries, power, a split, a drain | 10,378 | held. The table that `weft recover` named was one whose files the load had deleted |
+| 809 | 5 / 3 | oracles, guards, rights, quests, watch | 8: long kills, a long cut, full disks | 7,014 | held |

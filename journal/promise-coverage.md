@@ -81,3 +81,138 @@ The outside checker was written before these.
 | P140 | `OwnTablesTest`, `OtherPeoplesFilesTest` | Neither checker attaches a catalog |
 
 No rule of either checker judges P126, P130, P133, P134, P135, P139, and the suite's tests of them were not reviewed for this page.
+
+## The promises of both lists that the outside checker has no rule for
+
+An independent test of 70d82ad7 added rules to its own copy of that checker, many of which judge only a part of their promise. For the rest it read our tests, but only the beginnings of long ones.
+
+| Promise | Checked by |
+|---|---|
+| P10 | TrainingPromisesTest.aModelHalfAsLargeAgainAsANodesMemory (not at 6 billion on 400 nodes) |
+| P11 | CuttersTest.aHundredThousandOperatorsWithNoRepeatingFrameAreCutAndGiveTheRightAnswer, CuttersTest.onlyStateCrossesTheCutsOfTheLargeNetwork |
+| P12 | PlannerTest.theFullJobMovesLittleAndEvenly (the planner's estimate, not measured traffic) |
+| P31 | rule P31; 13 types |
+| P39 | rule P39 |
+| P50 | FeedFaultsTest.aModelTooLargeToCacheIsScoredByItsHoldersWithTheSameBitsEvenWhenOneIsDead |
+| P52 | rule P52; the import. ONNX: ExchangeTest.onnxRuntimeClassifiesAsPredictDoes |
+| P53 | rule P53; in part: equal bits on any nodes of one machine, not against training |
+| P59 | rule ENDS_ON_TIME; allows 40 s of overrun, and more beside faults |
+| P61 | rule TWINS_ALIKE; t-core's, not run by me |
+| P62 | rule TWINS_ALIKE; t-core's, not run by me |
+| P65 | rule P65; in part: random() and LIMIT |
+| P66 | rule TWINS_ALIKE; t-core's, not run by me; repeatability only |
+| P67 | rule STOPS_ALIKE; in part: equal held-out losses |
+| P68 | rule STOPS_ALIKE |
+| P70 | PyTorchTest.twentyStepsGiveTheSameLossesAndParameters |
+| P71 | ModelStatementsTest.thePrintedDefinitionAndTheLogicalPlanTrainToTheSameBits (not the refusal for block shape) |
+| P73 | rule P73; the recomputation, not the failure |
+| P74 | rule STALLS_EXPLAINED; that there is a reason, not that it is true |
+| P75 | ShortOfMemoryTest.anyWindowAndAnyRecomputingOnAnyLayoutGiveTheReferenceBits; the refusal: SearchEndingTest.aModelIsTooLargeOnlyIfAllNodesAreUp |
+| P76 | RebalancingTest.aLaggardThatHasRecoveredIsTakenBack, TroubledNodesTest.theLeadAndTheJobLeaveAGatewayWhoseDiskCannotBeWritten |
+| P85 | rule SUNDRIES_HOLD; in part: a claimed third copy is listed; no run lasted the 30 minutes |
+| P91 | all rules under full_disk (mended: it had left 4.9 GB free), failing_syncs and frozen_disk; the lead: TroubledNodesTest.theLeadAndTheJobLeaveAGatewayWhoseDiskCannotBeWritten |
+| P96 | all rules under forced_recovery |
+| P97 | StartingTest.aDirectoryOfAnotherFormatIsRefusedAndLeftAlone, RunningClusterTest.refusesTheDiskOfAnotherCluster |
+| P98 | rules PAST_STANDS, MOMENTS_TRUE, ENDS_ON_TIME and all others under the six clock faults; finds 2 and 3 |
+| P99 | none: timing.py reports the targets but judges nothing, as the machine's load was 100 to 200 |
+| P100 | rule DOWN_IS_SEEN; with 10 s, not 1 and 4.5 |
+| P101 | rules PAGES_TRUTHFUL, STATUS_TRUTHFUL; in part |
+| P105 | BackupTest.aFreshClusterGoesOnFromABackup |
+| P107 | SilentGatewayTest.anExportStartsAgainWithTheNextGateway (not the freeing after three minutes) |
+| P108 | rule P108; within one run |
+| P109 | rule PASSWORDS_ASKED; in part: clients only |
+| P111 | rule P111; in part: a node's folder cannot be attached. Its SET SESSION AUTHORIZATION is refused for the client's sake, which shows little |
+| P112 | rule P112; views only |
+| P113 | rule P113; in part: passwords in the audit log and the list of queries |
+| P115 | rule SUNDRIES_HOLD; a foreign Host |
+| P116 | SharingTest.scansWaitFairlyWhileLookupsAndTrainingGoAhead |
+| P117 | SharingTest.anEndlessQueryGetsOnlyItsQuotaWhileTheNodesTrain |
+| P118 | HostileClientsTest.aKilledQueryStopsUsingProcessors |
+| P119 | rule P119; nesting only. Memory: HungryQueriesTest.aCastThatRunsOutOfMemoryIsNotTakenForOneThatIsInvalid |
+| P120 | ClientsTest.theTrinoCli, ClientsTest.jdbcWithExecuteUpdate |
+| P124 | rule P124; in part: at most five writes |
+| P130 | rule VAULTS_WHOLE; t-core's, the double MERGE only; not run by me |
+| P132 | rule SUNDRIES_HOLD; no commit 15 s after the client left. The time-out: SilentClientsTest.aStatementIsDroppedForItsClientsSilenceButNotForItsGatewaysOwn |
+| P134 | MillionFilesTest.optimizeMergesMoreFilesThanTheHeapCouldList (not the refusal) |
+| P135 | rule COPIES_APART; weak, since each node has its own machine. Racks: StoreNodeTest.copiesSpreadOverTheRacksAgainWhenARackReturns |
+| P136 | SickNodesTest.aReadTurnsToAnotherCopyWhenOneIsLateEvenItsOwn (no times are asserted) |
+| P137 | GroupUpkeepTest.manyNodesShareTheRepairOfALostDiskAndItsGroupsAreFoldedBack, GroupUpkeepTest.lastCopiesAreFetchedFirstAndAtOnceAndOthersAtThePace |
+| P138 | GroupUpkeepTest.aDoubledClusterEvensOutAndReadersAreSentToTheNewNodes |
+| P140 | KeptFilesTest.aDroppedTableIsKeptForADayAcrossRestartsAndThenLeavesNothing, KeptFilesTest.aLeaversCheckpointIsTakenBackWhenItsNodeStartsAgain |
+| P141 | KeptFilesTest.keptFilesCountAsFreeAndTheOldestGiveWayToAWrite |
+| P142 | MountedDiskTest.keptFilesGiveWayAndTheNodeStartsOnlyWhileADiskIsMounted, StartingTest.copiesWithoutAnIdentityAreRefusedAndLeftAlone |
+| P145 | BoundedSpillsTest.aSpillThatGrowsWithoutEndFailsWhileOthersStillHaveRoom |
+| P146 | SicknessTest.aSlowNodeIsSickWithinTenSecondsAndTakenBackOnceItIsWell |
+| P147 | SickNodesTest.noVerdictCostsAFileACopy |
+| P153 | ResumedGatewayTest.aFollowerThatIsResumedUndoesNoCommit |
+| P155 | AbsentGatewayTest.aGatewayAndMostWitnessesThatAreLostAtOnceStopTheCatalogUntil |
+| P156 | CatalogRecoveryTest.gatewaysThatAreAllOnOldDisksAnswerNothingWhileAWorkerKnowsBetter |
+| P157 | rule RECOVERS under full_disk, failing_syncs and frozen_disk; it allows 180 s |
+| P158 | rule RECOVERS under t-core's damaged_catalog, not run by me; several gateways only |
+| P159 | OldDiskRecoveryTest.theFileThatTheRecoveredCatalogNamesIsStillThereOrTheOperatorIsAsked |
+| P160 | InterruptedCatchUpTest.theFileThatTheRecoveredCatalogNamesIsStillThere, RecoveryTest.theFilesThatTheSurvivorNamesAreStillThere |
+| P163 | rule P163; current_user only. The rest: ShortcutsTest.whatCanDifferIsNotShared, ShortcutsTest.aCrowdIsAnsweredByFewQueriesAndEachIsAudited |
+| P165 | rule P165; WITH only |
+| P166 | HostileClientsTest.whatCannotBeServedSoonIsRefusedWithAdviceAndTheRestIsAnswered, FairQueueTest.aFullLineTurnsAwayWhoeverHasMostTickets |
+| P167 | TokenBucketQuotaTest.gatewaysThatKeepTheirPaceTakeFifteenPercentInAll |
+| P168 | SharingTest.aJoinTooLargeForMemorySpillsEvenOnOneCore, HungryQueriesTest.aCastThatRunsOutOfMemoryIsNotTakenForOneThatIsInvalid; my rule P168 does not show that anything spilled |
+| P169 | WorkerLossTest.aGatewayThatDiesLeavesNoTasksAndRefusesNobodyWhenItIsBack (no times are asserted) |
+| P170 | rule P170; sums only |
+| P171 | rule P171; in part: a permutation, not that it is uniform |
+| P174 | OneDnnTest.theProofNoticesSaturation, OneDnnTest.aLibraryThatIsMissingOrCutShortLeavesTheWorkToJava |
+| P175 | ScriptsTest.printsWhatTheScriptSays with models/recipe.sql, RecipeTest.theAveragePredictsAndLeavesTrainingAlone |
+| P176 | rule P176 |
+| P177 | rule P177; in part: unseen values |
+| P178 | rule P178 |
+| P179 | rule P179; in part: scoring |
+| P181 | rules STALLS_EXPLAINED, QUESTS_SOUND (find 4); a lost file: StuckWorkTest.aLostFileOfTheSourceFailsAJobAndSkipsAScheduledRun |
+| P182 | rule COUNTS_RIGHT; the three counts |
+| P183 | rules P183, QUESTS_SOUND |
+| P184 | rule P184; in part: a corrupt night, and unknown labels |
+| P185 | rule P185 |
+| P186 | rule P186; in part: the clone of a withheld version |
+| P187 | rule P187; weak: only that held-out losses repeat under faults |
+| P190 | rules P190, QUESTS_SOUND |
+| P195 | rule P195; not the warning |
+| P196 | rule P196; in part: the refusal |
+| P198 | ScriptsTest.printsWhatTheScriptSays with feed/encoding.sql |
+| P199 | rule P199; the sum only |
+| P200 | rule P200; the flags only |
+| P201 | rule P201; calibration_error, and one threshold's precision |
+| P202 | ExchangeTest.onnxRuntimeClassifiesAsPredictDoes, ExchangeTest.aWideNetworkRoundsInOnnxRuntimeAsItDoesInPredict |
+| P203 | rule P203; in part: it becomes version 0 |
+| P205 | rule TIMES_FIRE_ONCE; no double run. Skips: StuckWorkTest.aLostFileOfTheSourceFailsAJobAndSkipsAScheduledRun, StuckWorkTest.aScheduleThatCountsForEverSaysSoHoldsUpNoOtherAndEndsWhenItIsDropped |
+| P206 | CronTimetableTest.anHourThatComesTwiceFiresOnce, CronTimetableTest.aTimeThatNeverComesFiresWhenTheClocksJumpOverIt |
+| P207 | rule P207; in part: codes |
+| P208 | rule P208; in part: the header |
+| P209 | OrdinaryParquetTest.emptyFilesCodecsAndUnsignedNumbersAreRead, OrdinaryParquetTest.sparksOldCalendarIsConvertedOrRefused |
+| P210 | rules P210, SUNDRIES_HOLD; the file of bad rows is not read |
+| P212 | rule P212; the bits; no outage of the lake |
+| P214 | rules STRANGERS_SPARED, P214; in part |
+| P215 | OtherPeoplesFilesTest.aTableWhoseFolderHoldsAForeignVersionIsOnlyRead |
+| P216 | rule P216; in part: a folder of Iceberg |
+| P217 | StoreAnswersTest.aServerThatOverwritesWhatItShouldKeepIsNotWrittenTo, OtherPeoplesFilesTest.aChangeThatItsServiceDoesNotAnswerIsInDoubt |
+| P219 | rule P219; in part: the failed CREATE |
+| P220 | ClientsTest.theTrinoCli, ClientsTest.jdbcWithExecuteUpdate; I found no test of Python's client |
+| P221 | rules P221, SUNDRIES_HOLD, BACKUPS_KEPT; in part |
+| P222 | DocumentsTest.theSqlRuns, DemoTest.trainsAModelThatBeatsGuessingSurvivesACrashAndLeavesNothingBehind |
+| P223 | none that I found: a record has no browser, and what I read of ConsoleTest.followsAJobAndRunsSql checks neither rights nor an outage |
+| P224 | none: it needs programs written for the last release. UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit replays only its own old script |
+| P225 | UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit, UpgradeTest.anOldBackupRestores |
+| P226 | UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit (the job; it interrupts no upgrade) |
+| P227 | UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit, in noRowChangesSides |
+| P229 | rule BACKUPS_KEPT; in part: --keep, and check on sound backups |
+| P231 | rule BACKUPS_NEED_ALL; not the exceptions |
+| P233 | rule P233; in part: --lost-files |
+| P234 | rule P234 |
+| P235 | rule P235; in part: inputs |
+| P236 | rule P236; in part: a revoked right |
+| P237 | rule P237; not the user's name |
+| P238 | rule PASSWORDS_ASKED; in part: a wrong password never gets in, also at a gateway that is cut off |
+| P240 | rule PAGES_TRUTHFUL; the pages, not the folder |
+| P241 | rules P241, P119; two limits only |
+| P242 | none that I found: MillionFilesTest.commitsAnswersALookupAndSurvivesARestart measures neither figure |
+| P243 | FullCatalogTest.withTheCheckpointsThatAJobWouldKeep (the commits, not the drops) |
+| P244 | rule MEMORY_BOUNDED; not the log |
+| P245 | none: a statement about a list of bugs, whose tests show the bugs and not the workarounds |
+| P246 | none: it needs 400 machines. RecordedRunsTest.theTablesAndThePictureAreThoseOfTheRecordedRuns only ties the pages to the recorded runs |

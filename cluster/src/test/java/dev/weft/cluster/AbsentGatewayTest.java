@@ -235,7 +235,18 @@ final class AbsentGatewayTest {
     }
 
     @Test
+    @KnownBug(value = "restarted-gateways-wait-for-workers", failsWith = "started on old disks")
     void allGatewaysNeedNoWitness() {
+        start(3);
+        cluster.stop(3, 4, 5);
+        cluster.put(0, "key", "new");
+        cluster.stop(0, 1, 2);
+        cluster.start(0, 1, 2);
+        assertThat(cluster.get(0, "key")).contains("new");
+    }
+
+    @Test
+    void gatewaysThatRestartInTurnNeedNoWitness() {
         start(3);
         cluster.stop(3, 4, 5);
         cluster.put(0, "key", "new");
