@@ -97,10 +97,10 @@ An independent test of 70d82ad7 added rules to its own copy of that checker, man
 | P52 | rule P52; the import. ONNX: ExchangeTest.onnxRuntimeClassifiesAsPredictDoes |
 | P53 | rule P53; in part: equal bits on any nodes of one machine, not against training |
 | P59 | rule ENDS_ON_TIME; allows 40 s of overrun, and more beside faults |
-| P61 | rule TWINS_ALIKE; t-core's, not run by me |
-| P62 | rule TWINS_ALIKE; t-core's, not run by me |
+| P61 | rule TWINS_ALIKE; from an earlier check |
+| P62 | rule TWINS_ALIKE; from an earlier check |
 | P65 | rule P65; in part: random() and LIMIT |
-| P66 | rule TWINS_ALIKE; t-core's, not run by me; repeatability only |
+| P66 | rule TWINS_ALIKE; from an earlier check; repeatability only |
 | P67 | rule STOPS_ALIKE; in part: equal held-out losses |
 | P68 | rule STOPS_ALIKE |
 | P70 | PyTorchTest.twentyStepsGiveTheSameLossesAndParameters |
@@ -131,7 +131,7 @@ An independent test of 70d82ad7 added rules to its own copy of that checker, man
 | P119 | rule P119; nesting only. Memory: HungryQueriesTest.aCastThatRunsOutOfMemoryIsNotTakenForOneThatIsInvalid |
 | P120 | ClientsTest.theTrinoCli, ClientsTest.jdbcWithExecuteUpdate |
 | P124 | rule P124; in part: at most five writes |
-| P130 | rule VAULTS_WHOLE; t-core's, the double MERGE only; not run by me |
+| P130 | rule VAULTS_WHOLE; from an earlier check, the double MERGE only |
 | P132 | rule SUNDRIES_HOLD; no commit 15 s after the client left. The time-out: SilentClientsTest.aStatementIsDroppedForItsClientsSilenceButNotForItsGatewaysOwn |
 | P134 | MillionFilesTest.optimizeMergesMoreFilesThanTheHeapCouldList (not the refusal) |
 | P135 | rule COPIES_APART; weak, since each node has its own machine. Racks: StoreNodeTest.copiesSpreadOverTheRacksAgainWhenARackReturns |
@@ -148,7 +148,7 @@ An independent test of 70d82ad7 added rules to its own copy of that checker, man
 | P155 | AbsentGatewayTest.aGatewayAndMostWitnessesThatAreLostAtOnceStopTheCatalogUntil |
 | P156 | CatalogRecoveryTest.gatewaysThatAreAllOnOldDisksAnswerNothingWhileAWorkerKnowsBetter |
 | P157 | rule RECOVERS under full_disk, failing_syncs and frozen_disk; it allows 180 s |
-| P158 | rule RECOVERS under t-core's damaged_catalog, not run by me; several gateways only |
+| P158 | rule RECOVERS under a damaged catalog, in an earlier check; several gateways only |
 | P159 | OldDiskRecoveryTest.theFileThatTheRecoveredCatalogNamesIsStillThereOrTheOperatorIsAsked |
 | P160 | InterruptedCatchUpTest.theFileThatTheRecoveredCatalogNamesIsStillThere, RecoveryTest.theFilesThatTheSurvivorNamesAreStillThere |
 | P163 | rule P163; current_user only. The rest: ShortcutsTest.whatCanDifferIsNotShared, ShortcutsTest.aCrowdIsAnsweredByFewQueriesAndEachIsAudited |

@@ -235,13 +235,15 @@ final class AbsentGatewayTest {
     }
 
     @Test
-    @KnownBug(value = "restarted-gateways-wait-for-workers", failsWith = "started on old disks")
+    @KnownBug(value = "restarted-gateways-wait-for-workers", failsWith = "the restarted gateways")
     void allGatewaysNeedNoWitness() {
         start(3);
         cluster.stop(3, 4, 5);
         cluster.put(0, "key", "new");
         cluster.stop(0, 1, 2);
-        cluster.start(0, 1, 2);
+        cluster.launch(0, 1, 2);
+        await("the restarted gateways", () -> cluster.nodeIfStarted(0).isPresent());
+        IntStream.of(1, 2).forEach(cluster::node);
         assertThat(cluster.get(0, "key")).contains("new");
     }
 
