@@ -36,6 +36,11 @@ public final class Curfew {
         return !stopped && now - FIRST_ITERATION_MILLIS < deadline;
     }
 
+    /** If the end of an interval cancelled them, every job as short would begin them anew, and none would train. */
+    boolean waitsForOwedChecks() {
+        return !stopped && !cutsJudgingShort();
+    }
+
     /** For how long the nodes may make no progress, at the least, before their unsaved work is given up. */
     long patienceWithNodes() {
         return patience().nodesMillis;

@@ -31,6 +31,9 @@ public sealed interface DriverEvent {
     /** Asks for a commit, as soon as {@code commit_every} allows, and then a new attempt that is laid out afresh. */
     record LayoutOutdated(long attempt, String reason) implements DriverEvent {}
 
+    /** The attempt that was asked for will open only once the checks that the last job skipped have been made. */
+    record MakingUpChecks() implements DriverEvent {}
+
     record Opened(OpenedAttempt opening) implements DriverEvent {}
 
     /** No attempt could be opened, but trying again later may work. */

@@ -26,7 +26,7 @@ public final class JobStateMachine {
 
     private record BackingOff(long until) implements Phase {}
 
-    private record Awaiting(List<NodeProcessId> offered) implements Phase {}
+    private record Awaiting(List<NodeProcessId> offered, boolean makingUpChecks) implements Phase {}
 
     private record Running(Attempt attempt) implements Phase {}
 
@@ -94,8 +94,13 @@ public final class JobStateMachine {
                     layoutOutdated = Optional.of(reason);
                 }
             }
+            case DriverEvent.MakingUpChecks _ -> {
+                if (phase instanceof Awaiting(var offered, var _)) {
+                    phase = new Awaiting(offered, true);
+                }
+            }
             case DriverEvent.Opened(var opening) -> {
-                if (phase instanceof Awaiting(var offered)) {
+                if (phase instanceof Awaiting(var offered, var _)) {
                     begin(opening, offered, now, commands);
                 }
             }
@@ -161,6 +166,7 @@ public final class JobStateMachine {
     private void windDown(long now, List<DriverCommand> commands) {
         boolean mayStillStart = !hasTrained && setback.isEmpty() && curfew.allowsFirstIteration(now);
         switch (phase) {
+            case Awaiting(var _, boolean makingUpChecks) when makingUpChecks && curfew.waitsForOwedChecks() -> {}
             case BackingOff _, Awaiting _ -> {
                 if (!mayStillStart) {
                     end(Optional.empty(), commands);
@@ -252,7 +258,7 @@ public final class JobStateMachine {
         }
         if (phase instanceof BackingOff && now >= until && roster.isKnown() && !handoverIsNear) {
             DriverCommand.Open open = roster.offer();
-            phase = new Awaiting(open.trusted());
+            phase = new Awaiting(open.trusted(), false);
             commands.add(open);
         }
     }

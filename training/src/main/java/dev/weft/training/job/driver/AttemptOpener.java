@@ -60,7 +60,7 @@ final class AttemptOpener {
         this.job = job;
     }
 
-    Start findStart() {
+    Start findStart(Consumer<DriverEvent> events) {
         Snapshot snapshot = cluster.catalog().snapshot();
         Job recorded = Jobs.find(snapshot, job.id())
                 .filter(Job::isActive)
@@ -69,8 +69,9 @@ final class AttemptOpener {
         ResumePoint resumePoint =
                 ResumePoint.find(cluster.catalog(), snapshot, recorded.recipe().orElseThrow(), store);
         if (resumePoint.owesChecks(snapshot)) {
+            events.accept(new DriverEvent.MakingUpChecks());
             new OwedChecks(cluster, store, validator).makeUp(snapshot, recorded);
-            return findStart();
+            return findStart(events);
         }
         return new Start(snapshot, recorded, resumePoint, resumePoint.trend(snapshot));
     }

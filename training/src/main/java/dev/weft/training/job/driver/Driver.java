@@ -253,7 +253,7 @@ final class Driver implements AutoCloseable {
     }
 
     private DriverEvent openAttempt(DriverCommand.Open open, Errands group) {
-        AttemptOpener.Start start = opener.findStart();
+        AttemptOpener.Start start = opener.findStart(event -> answer(group, event));
         if (start.hasConverged()) {
             return new DriverEvent.Converged();
         }

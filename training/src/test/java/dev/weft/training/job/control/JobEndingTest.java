@@ -265,6 +265,24 @@ final class JobEndingTest {
         assertThat((world.now - SETTLED_MILLIS) / 1_000).isEqualTo(seconds);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 100, 100, 1", "false, 5000, 630, 0", "true, 100, 30, 0"})
+    void owedChecksAreWaitedForLikeOthersUnlessTheJobIsStopped(
+            boolean stopped, long checkSeconds, long endsAtSecond, long attempts) {
+        World world = new World(3, new JobGoal(NONE, SETTLED_MILLIS, SELDOM, CHECK_EVERY));
+        world.openMillis = 1_000 * checkSeconds;
+        world.runFor(SETTLED_MILLIS);
+        world.tell(new DriverEvent.MakingUpChecks());
+        world.watched = Optional.of(new DriverEvent.Watched(true, false));
+        if (stopped) {
+            world.tell(new DriverEvent.StopRequested());
+        }
+        world.runToTheEnd();
+
+        assertThat(world.now / 1_000).isEqualTo(endsAtSecond);
+        assertThat(world.attempt).isEqualTo(attempts);
+    }
+
     @Test
     void nothingIsComputedBeyondACheckThatMayStopTheTraining() {
         World world = new World(3, new JobGoal(NONE, NONE, SELDOM, CHECK_EVERY));
