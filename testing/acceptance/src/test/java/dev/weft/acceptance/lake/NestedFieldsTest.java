@@ -63,9 +63,7 @@ final class NestedFieldsTest {
                 , {"id": 4, "name": "b", "type": "int", "required": false, "initial-default": 7}""";
         String table = create(name, format, schema("struct", fields.formatted("")));
         lake.on(table, "INSERT INTO # VALUES (1, ROW(1))");
-        lake.engine().post("tables/" + name, """
-                {"requirements": [], "updates": [{"action": "add-schema", "schema": %s}, {"action": "set-current-schema", "schema-id": -1}]}
-                """.formatted(schema("struct", fields.formatted(added))));
+        alter(name, schema("struct", fields.formatted(added)));
         lake.on(table, "INSERT INTO # VALUES (2, ROW(1, 8))");
 
         for (String statement :
@@ -74,6 +72,35 @@ final class NestedFieldsTest {
         }
         assertThat(lake.ids(table + " WHERE v.a = 1")).containsExactly(1, 2);
         assertThat(lake.ids(table + " WHERE id = 2 AND v.b = 8")).containsExactly(2);
+    }
+
+    /** The fields of the rows that are there reach the writer as a selection from a block that also has the others' NULLs. */
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "orc", "avro"})
+    void aRowWithARequiredFieldMayBeNull(String format) throws IOException, InterruptedException {
+        String table = create("absent_row_" + format, format, schema("struct", """
+                "fields": [{"id": 3, "name": "a", "type": "int", "required": true}]"""));
+        lake.on(table, "INSERT INTO # VALUES (1, ROW(7)), (2, NULL), (3, ROW(8))", "UPDATE # SET id = id + 1");
+
+        assertThat(lake.sql().rows("SELECT id, v.a FROM %s ORDER BY id".formatted(table)))
+                .hasToString("[[2, 7], [3, null], [4, 8]]");
+    }
+
+    @Test
+    void aFileThatLacksAWholeColumnNeedsNoDefaultOfItsFields() throws IOException, InterruptedException {
+        String table = "served.main.added_row";
+        lake.on(table, "CREATE TABLE # WITH (format_version = 3) AS SELECT 1 id");
+        String fields = """
+                "fields": [{"id": 3, "name": "a", "type": "int", "required": false, "initial-default": 7}]""";
+        alter("added_row", schema("struct", fields));
+
+        assertThat(lake.sql().rows("SELECT id, v, v.a FROM " + table)).hasToString("[[1, null, null]]");
+    }
+
+    private void alter(String name, String schema) throws IOException, InterruptedException {
+        lake.engine().post("tables/" + name, """
+                {"requirements": [], "updates": [{"action": "add-schema", "schema": %s}, {"action": "set-current-schema", "schema-id": -1}]}
+                """.formatted(schema));
     }
 
     private String create(String name, String format, String schema) throws IOException, InterruptedException {

@@ -18,7 +18,10 @@ import org.apache.iceberg.types.Types.NestedField;
 /** Cures for the default values of Iceberg's format 3. The engine's agent finds this class by its name. */
 public final class DefaultMends {
     /** The fields within columns that are read from the file being opened, and that have a default for files without them. */
-    private static final ScopedValue<List<NestedField>> NEEDED = ScopedValue.newInstance();
+    private static final ScopedValue<List<Part>> NEEDED = ScopedValue.newInstance();
+
+    /** @param column the number of the column that holds the field. In a file without that, the whole column is NULL. */
+    private record Part(int column, NestedField field) {}
 
     private DefaultMends() {}
 
@@ -49,11 +52,11 @@ public final class DefaultMends {
             Object memory,
             Object decryption)
             throws Throwable {
-        List<NestedField> needed = columns.stream()
-                .flatMap(column -> Stream.ofNullable(schema.findField(column.getId())))
-                .flatMap(DefaultMends::withParts)
-                .filter(field ->
-                        field.initialDefault() != null && schema.asStruct().field(field.fieldId()) == null)
+        List<Part> needed = columns.stream()
+                .flatMap(column -> Stream.ofNullable(schema.findField(column.getId()))
+                        .flatMap(DefaultMends::withParts)
+                        .filter(field -> field.initialDefault() != null)
+                        .map(field -> new Part(column.getBaseColumnIdentity().getId(), field)))
                 .toList();
         return ScopedValue.where(NEEDED, needed)
                 .call(() -> original.invoke(
@@ -93,11 +96,12 @@ public final class DefaultMends {
 
     /** @param stored a file's fields, by their numbers */
     static Map<?, ?> requireNeeded(Map<?, ?> stored) {
-        for (NestedField field : NEEDED.orElse(List.of())) {
-            if (!stored.containsKey(field.fieldId())) {
+        for (Part part : NEEDED.orElse(List.of())) {
+            if (stored.containsKey(part.column())
+                    && !stored.containsKey(part.field().fieldId())) {
                 throw new TrinoException(
                         StandardErrorCode.NOT_SUPPORTED,
-                        "A file lacks the nested field " + field.name()
+                        "A file lacks the nested field " + part.field().name()
                                 + ", whose default cannot be filled in; have the program that added it rewrite the table");
             }
         }

@@ -17,6 +17,7 @@ import io.trino.spi.block.RowBlock;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
@@ -76,7 +77,7 @@ public final class FieldMends {
     }
 
     private static void checkIsFilled(Schema schema, NestedField field, Block values) {
-        if (field.isRequired() && values.hasNull()) {
+        if (field.isRequired() && holdsNull(values)) {
             throw new TrinoException(
                     StandardErrorCode.CONSTRAINT_VIOLATION,
                     "NULL value not allowed for NOT NULL field: " + schema.findColumnName(field.fieldId()));
@@ -93,6 +94,12 @@ public final class FieldMends {
         for (int index = 0; index < parts.size(); index++) {
             checkIsFilled(schema, field.type().asNestedType().fields().get(index), parts.get(index));
         }
+    }
+
+    /** {@link Block#hasNull} also counts the entries of a dictionary that no position uses. */
+    private static boolean holdsNull(Block values) {
+        return values.mayHaveNull()
+                && IntStream.range(0, values.getPositionCount()).anyMatch(values::isNull);
     }
 
     @Fault(
