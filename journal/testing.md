@@ -321,7 +321,7 @@ Samples show that threads rise and fall with a gateway's role, as leader or as a
 | A share of the job, which it should have had all along | 15 threads, and about 100 MB | [A cause is fixed](bugs/spare-was-judged-by-its-old-speed.md), but [it still happens](bugs/job-leaves-well-nodes-idle.md) |
 | Idle connections | Most of 45 sockets | [Fixed](bugs/idle-connections-outlasted-their-burst.md) |
 | The leader's services | 12 threads | They belong to the role |
-| Native buffers, from fault to fault | Up to 20 MB | [A cause is fixed](bugs/scratch-of-ended-threads-piled-up.md) |
+| Native buffers, from fault to fault | Up to 20 MB | [A cause is fixed](bugs/scratch-of-ended-threads-piles-up.md) |
 | Memory outside the JVM's account, probably the job's pool, and new code | 40 to 80 MB | [Open](bugs/node-keeps-the-memory-of-its-largest-share.md) |
 
 Two short nights with a fault every 70 and 80 s, stopped after four and ten minutes, showed no drift of threads or sockets on gateways or on the worker. Neither left the job stuck on two nodes.
@@ -372,3 +372,8 @@ Its last full collection had left 539 MB, which is less than it had survived sec
   and the old pace would fail it. The workload and the check that last copies come first are the same.
 - **`WorkerLossTest` had become weaker.** Merging left Trino's tasks, so the check for a second attempt went, and the test would have passed had no step met the paused worker. Only odds stood in for it: each of 25 steps draws
   one of three workers. Nothing showed such a step from outside, so the gateway now logs one that gets no answer, and the test demands that line for the paused worker's port.
+
+## More schedules with sick nodes
+
+`keepsThemWhileNodesAreSickOrAway` failed on d4cf0914 with every promise kept: none of its 20 schedules any longer had a node take tiles over, which it demands as proof of its reach. That had happened four times.
+It now runs those 20 and 80 more, with the same assertions. A second reader also found `StallWatch` weaker than before, since it ignores a job's silence during scans. That is not mended.

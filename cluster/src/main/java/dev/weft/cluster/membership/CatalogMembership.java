@@ -79,7 +79,7 @@ public final class CatalogMembership implements Membership {
 
     @Override
     public Optional<String> catalogWaitsFor(Member leaver, Predicate<String> isUp) {
-        Snapshot latest = catalog.latest();
+        Snapshot latest = catalog.snapshot(Member.PREFIX, Absence.PREFIX);
         Set<Address> staying = Member.allIn(latest).stream()
                 .filter(other -> !other.id().equals(leaver.id())
                         && other.state() == Member.State.ACTIVE

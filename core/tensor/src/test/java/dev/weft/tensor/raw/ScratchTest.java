@@ -2,6 +2,7 @@ package dev.weft.tensor.raw;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.knownbugs.KnownBug;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 final class ScratchTest {
     /** A collection between two threads may free the memory first, so a few pieces are allowed. */
     @Test
+    @KnownBug(value = "scratch-of-ended-threads-piles-up", failsWith = "to be less than")
     void threadsThatFollowEachOtherShareTheirMemoryButNotWithOneThatLives() throws InterruptedException {
         var scratch = new Scratch();
         MemorySegment own = scratch.take(1000);

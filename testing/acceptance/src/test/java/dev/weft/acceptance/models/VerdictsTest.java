@@ -336,4 +336,10 @@ final class VerdictsTest {
     private static Object published(String model) {
         return sql.value("SELECT published_version FROM system.models WHERE model = '%s'".formatted(model));
     }
+
+    @Test
+    @KnownBug(value = "rounding-of-a-vector-refuses-training", failsWith = "alters 'f'")
+    void aDerivedVectorThatOnlyRoundsOtherwiseNeedsNoRefit() {
+        aTransformThatNewTypesAlterNeedsARefit("seed = 1", "ARRAY[r / 255 * 3]", null);
+    }
 }

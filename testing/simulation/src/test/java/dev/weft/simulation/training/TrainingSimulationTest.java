@@ -41,7 +41,7 @@ final class TrainingSimulationTest {
     @Test
     void keepsThemWhileNodesAreSickOrAway() {
         Map<String, Long> totals = Seeds.run(
-                Seeds.count(20),
+                Seeds.count(100),
                 seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING)
                         .withSickNodes()
                         .run());
