@@ -42,4 +42,10 @@
       </plugin>
     </plugins>
   </build>
+  <dependencies>
+    <dependency>
+      <groupId>dev.weft</groupId>
+      <artifactId>weft-known-bugs</artifactId>
+    </dependency>
+  </dependencies>
 </project>
