@@ -131,7 +131,10 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         .reign()
                         .submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
-        rpc.handle(Witness.TESTIFY, leadership::hear);
+        rpc.handle(Witness.TESTIFY, testimony -> {
+            whereabouts.note(testimony.node(), testimony.address());
+            return leadership.hear(testimony);
+        });
         rpc.handle(
                 PREPARE_RECOVERY, agreed -> supervisor.prepareRecovery(agreed).orElse(null));
         CatalogPreview.serve(
