@@ -376,4 +376,9 @@ Its last full collection had left 539 MB, which is less than it had survived sec
 ## More schedules with sick nodes
 
 `keepsThemWhileNodesAreSickOrAway` failed on d4cf0914 with every promise kept: none of its 20 schedules any longer had a node take tiles over, which it demands as proof of its reach. With 4219f97a taken back, which measures spares again, it happens four times.
-It now runs those 20 and 80 more, with the same assertions, and counts 23 takeovers. A second reader also found `StallWatch` weaker than before, since it ignores a job's silence during scans. That is not mended.
+It now runs those 20 and 80 more, with the same assertions, and counts 23 takeovers. A second reader found its promises checked more strictly, and that proof of reach looser. A second reader also found `StallWatch` weaker than before, since it ignores a job's silence during scans. That is not mended.
+
+## The seventh night
+
+It ran on a busy machine, with the fixes to spares, connections and scratch, of which the last has since been taken back. It failed, since one gateway's memory grew by 551 kB a minute; the other's grew by 278.
+Threads, open files and disks kept their limits, and no answer was wrong.

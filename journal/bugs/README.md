@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 769, 734 are fixed and 35 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 770, 735 are fixed and 35 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -63,6 +63,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [Several gateways could not all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | fixed |
 | HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
 | HANG | [Gateways that had moved could not be recovered if no log had a commit that one of them knew of](moved-gateways-cannot-give-up-a-commit.md) |  | fixed |
+| HANG | [Witnesses that returned at other addresses could leave the catalog stopped](moved-witnesses-stayed-unknown-to-the-leader.md) |  | fixed |
 | HANG | [Witnesses that returned at other addresses were never found, and the catalog stayed stopped](moved-witnesses-were-never-found.md) |  | fixed |
 | HANG | [The only gateway could never change its address](only-gateway-could-not-move.md) | B24 | fixed |
 | HANG | [A replica that failed again just after it was reopened needed both other gateways](reopened-replica-could-forget-its-promises.md) |  | fixed |
