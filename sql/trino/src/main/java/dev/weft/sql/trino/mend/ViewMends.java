@@ -21,6 +21,10 @@ public final class ViewMends {
     private static final ScopedValue<List<ViewColumn>> STORED_COLUMNS = ScopedValue.newInstance();
     private static final ScopedValue<OutputStars> STARS = ScopedValue.newInstance();
 
+    private interface ViewAnalysis {
+        Object scopeOf(String sql) throws Throwable;
+    }
+
     private ViewMends() {}
 
     @Fault(
@@ -43,21 +47,22 @@ public final class ViewMends {
             Object storage,
             boolean materialized)
             throws Throwable {
+        ViewAnalysis view = text -> ScopedValue.where(STORED_COLUMNS, columns)
+                .call(() -> original.invoke(
+                        analyzer,
+                        table,
+                        name,
+                        scope,
+                        text,
+                        catalog,
+                        schema,
+                        owner,
+                        path,
+                        columns,
+                        storage,
+                        materialized));
         try {
-            return ScopedValue.where(STORED_COLUMNS, columns)
-                    .call(() -> original.invoke(
-                            analyzer,
-                            table,
-                            name,
-                            scope,
-                            sql,
-                            catalog,
-                            schema,
-                            owner,
-                            path,
-                            columns,
-                            storage,
-                            materialized));
+            return view.scopeOf(sql);
         } catch (TrinoException e) {
             if (!e.getErrorCode().equals(VIEW_IS_STALE.toErrorCode())
                     || !e.getRawMessage().contains("stored view column count")
@@ -69,20 +74,7 @@ public final class ViewMends {
                     .collect(joining(", "));
             String narrowed = "SELECT %s FROM (%s\n)".formatted(names, sql);
             try {
-                return ScopedValue.where(STORED_COLUMNS, columns)
-                        .call(() -> original.invoke(
-                                analyzer,
-                                table,
-                                name,
-                                scope,
-                                narrowed,
-                                catalog,
-                                schema,
-                                owner,
-                                path,
-                                columns,
-                                storage,
-                                materialized));
+                return view.scopeOf(narrowed);
             } catch (TrinoException _) {
                 // It has lost a column, as the first failure says.
                 throw e;
