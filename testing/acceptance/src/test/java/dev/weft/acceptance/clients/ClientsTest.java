@@ -16,8 +16,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +130,26 @@ final class ClientsTest {
             assertThat(values(statement.executeQuery("SHOW MODELS"), "model")).contains("sides");
             assertThatThrownBy(() -> statement.executeUpdate(CREATE))
                     .hasMessageContaining("Model 'sides' already exists");
+        }
+    }
+
+    /** The engine starts to analyse a statement before it lists it, and on a busy gateway the analysis can come first. */
+    @Test
+    void jdbcDescribesATrainingOnABusyGateway() throws Exception {
+        Callable<Integer> describe = () -> {
+            int parameters = 0;
+            try (Connection own = DriverManager.getConnection(cluster.jdbcUrl(0), "test", null);
+                    PreparedStatement train = own.prepareStatement(TRAIN)) {
+                for (int round = 0; round < 60; round++) {
+                    parameters += train.getParameterMetaData().getParameterCount();
+                }
+            }
+            return parameters;
+        };
+        try (var clients = Executors.newCachedThreadPool()) {
+            for (var described : clients.invokeAll(Collections.nCopies(4, describe))) {
+                assertThat(described.get()).isZero();
+            }
         }
     }
 

@@ -137,18 +137,20 @@ public final class Commands {
 
     /** Notes, while it is being analysed, that a query returns a command's rows. */
     void announce(ConnectorSession session, Command command) {
-        boolean isOnlyDescribed = dispatcher
-                .getQueryTracker()
-                .tryGetQuery(new QueryId(session.getQueryId()))
-                .flatMap(query -> query.getBasicQueryInfo().getQueryType())
-                .equals(Optional.of(QueryType.DESCRIBE));
-        if (!isOnlyDescribed) {
-            queriesOfCommands.put(session.getQueryId(), command.isUpdate() && UpdatesProperty.isSetIn(session));
-        }
+        queriesOfCommands.put(session.getQueryId(), command.isUpdate() && UpdatesProperty.isSetIn(session));
     }
 
     boolean isCommand(String queryId) {
-        return queriesOfCommands.getIfPresent(queryId) != null;
+        return queriesOfCommands.getIfPresent(queryId) != null && !isOnlyDescribed(queryId);
+    }
+
+    /** The analysis cannot ask this, since it may run before the engine lists its query. */
+    private boolean isOnlyDescribed(String queryId) {
+        return dispatcher
+                .getQueryTracker()
+                .tryGetQuery(new QueryId(queryId))
+                .flatMap(query -> query.getBasicQueryInfo().getQueryType())
+                .equals(Optional.of(QueryType.DESCRIBE));
     }
 
     boolean isAnsweredAsUpdate(String queryId) {
