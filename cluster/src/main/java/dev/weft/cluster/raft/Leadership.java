@@ -4,6 +4,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.ReadIndex.Lead;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
@@ -137,6 +138,10 @@ final class Leadership {
             }
         }
         current.hearing().heard(testimony.node());
+        if (Member.in(snapshot, testimony.node()).isEmpty()) {
+            // A start that ended before it joined has left only the cluster's id in this folder.
+            current.hearing().foundEmpty(testimony.address());
+        }
         return new Witness.Shown(
                 Timeline.Sighting.of(snapshot),
                 replica.log().entryAt(replica.applied().index()).orElse(EntryId.NONE));

@@ -138,6 +138,8 @@ final class MountedDiskTest {
         assertThat(local(start).err()).contains("is not mounted at " + disk.resolve("node-1"));
 
         Files.createFile(disk.resolve("node-1/without-disk"));
+        // The gateway may have outlived the refusal. One that starts anew must not wait for the disk that was given up.
+        local("stop");
         local(start).orThrow();
     }
 
