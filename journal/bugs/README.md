@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 770, 735 are fixed and 35 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 772, 737 are fixed and 35 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -60,6 +60,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [With one gateway down, a crash of another while the only worker was out of reach could stop the catalog until the first returned](empty-panel-keeps-a-restart-from-its-witness.md) |  | fixed |
 | HANG | [One failed write to the catalog's log stopped the catalog until someone restarted it](failed-log-write-stopped-the-catalog.md) | B1, H9 | fixed |
 | HANG | [A gateway that was absent during a recovery never rejoined](gateway-never-rejoined-after-a-recovery.md) | B10 | fixed |
+| HANG | [A starting gateway waited for ever for a worker whose disk had been given up](gateway-waited-for-a-disk-that-was-given-up.md) |  | fixed |
 | HANG | [Several gateways could not all change their addresses at once](gateways-cannot-all-move-at-once.md) |  | fixed |
 | HANG | [One flipped bit on one gateway of three could stop the whole cluster at its next start](hole-in-a-log-stopped-the-cluster.md) | B18 | fixed |
 | HANG | [Gateways that had moved could not be recovered if no log had a commit that one of them knew of](moved-gateways-cannot-give-up-a-commit.md) |  | fixed |
@@ -215,6 +216,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`current_user` got an internal error beside an aggregate](current-user-failed-beside-an-aggregate.md) |  | fixed |
 | PROMISE | [`weft sql` printed an array's decimals with exponents in CSV](decimals-in-arrays-were-printed-with-exponents.md) |  | fixed |
 | PROMISE | [A DELETE failed with an internal error beside a widening and an INSERT](delete-fails-beside-a-widening.md) | M4 | fixed |
+| PROMISE | [JDBC's description of a `TRAIN` was now and then answered as an update](described-training-was-answered-as-an-update.md) |  | fixed |
 | PROMISE | [A statement that waited for an equal one was refused after two minutes](follower-of-a-long-query-was-refused.md) | O6 | fixed |
 | PROMISE | [JDBC could not read the metadata of a prepared `TRAIN`](jdbc-could-not-describe-a-training.md) |  | fixed |
 | PROMISE | [JSON output quotes a row's decimal beside a time](json-output-quotes-a-decimal-beside-a-time.md) |  | **open** |
