@@ -3,7 +3,7 @@
 import threading
 import time
 
-from cluster import GATEWAYS, UNKNOWN_OUTCOMES, StatementError
+from cluster import GATEWAYS, PATIENCE, UNKNOWN_OUTCOMES, StatementError
 
 NARROW = "SELECT shipment_id, weight_kg, carrier, was_late FROM shipments WHERE carrier < 'M'"
 WIDE = "SELECT shipment_id, pieces, service, weight_kg, carrier, was_late FROM shipments"
@@ -81,13 +81,15 @@ class Life:
 
     def _once(self, sql, look):
         before = look()
+        deadline = time.time() + PATIENCE
         while True:
             try:
                 self.cluster.send(sql)
                 return
             except StatementError as error:
                 # A change is refused while a block is on only one machine that is up.
-                if not error.passes and "try again once it is repaired" not in str(error):
+                passes = error.passes or "try again once it is repaired" in str(error)
+                if not passes or time.time() > deadline:
                     raise
                 time.sleep(1)
                 if error.name in UNKNOWN_OUTCOMES:

@@ -157,6 +157,10 @@ final class Referee implements World.Witness {
         return isAnyDestroyed(filesOf(version.manifest()));
     }
 
+    boolean namesDestroyedFile(String reason) {
+        return destroyed.stream().anyMatch(reason::contains);
+    }
+
     boolean isAnyDestroyed(Collection<String> files) {
         return files.stream().anyMatch(destroyed::contains);
     }
@@ -183,6 +187,7 @@ final class Referee implements World.Witness {
         Optional<Model> model = Models.find(after, Statements.MODEL);
         world.check(active.size() <= 1, "Promise 4: two jobs train one model");
         for (Job job : active) {
+            searches.running(job);
             world.check(
                     model.equals(job.recipe().map(TrainingRecipe::model)),
                     "Promise 3: the model changed under job %d",
@@ -287,20 +292,24 @@ final class Referee implements World.Witness {
         });
     }
 
-    /** A version that takes files over counts their copies anew, so only a fault after its own manifest excuses a missing one. */
+    /**
+     * Looks at the disks. Only a fault since a file was written excuses a missing copy. A version that takes files over counts their
+     * copies anew, so there the fault must have followed its own manifest.
+     */
     private void checkRealCopies(Version version, long saved) {
         // A restore knowingly goes on from a history that is lost.
         for (String file : FileRef.names(
                 VersionManifest.parse(manifests.get(version.manifest())).stateFiles())) {
+            long counted = version.origin().isPresent() ? saved : syncedAt.get(file);
             long machines = world.servers.stream()
                     .filter(server ->
-                            server.disk.has(file) || wipedAt.row(file).getOrDefault(server.machine, -1L) >= saved)
+                            server.disk.has(file) || wipedAt.row(file).getOrDefault(server.machine, -1L) >= counted)
                     .map(server -> server.machine)
                     .distinct()
                     .count();
             world.check(
                     machines >= 2,
-                    "Promise 1: version %d took over file %s, which is on %d machines",
+                    "Promise 1: version %d has file %s, which is really on %d machines",
                     version.number(),
                     file,
                     machines);
@@ -318,9 +327,7 @@ final class Referee implements World.Witness {
                     machinesWith(file));
         }
         long saved = syncedAt.get(version.manifest().toString());
-        if (version.origin().isPresent()) {
-            checkRealCopies(version, saved);
-        }
+        checkRealCopies(version, saved);
         List<Member> members = Member.allIn(before);
         long inTouch = members.stream()
                 .filter(member -> answeredAt.getOrDefault(List.of(proposer.server, member.id()), -1L) >= saved)
@@ -519,7 +526,7 @@ final class Referee implements World.Witness {
         world.count(error.isPresent() ? "failed job" : job.stopping() ? "stopped job" : "finished job");
         world.log("job %d ends at version %d", job.id(), latest);
         if (error.isPresent()) {
-            world.check(destroyed.stream().anyMatch(error.get()::contains), "Job %d failed: %s", job.id(), error.get());
+            world.check(namesDestroyedFile(error.get()), "Job %d failed: %s", job.id(), error.get());
             // No version can stand in for a source or an encoding.
             boolean lostInput = filesOf(before, "job/", "recipe/", "model/").stream()
                     .anyMatch(file -> destroyed.contains(file) && error.get().contains(file));

@@ -9,17 +9,20 @@ import dev.weft.training.model.Model;
 import dev.weft.training.version.Tags;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** Checks how a search ends: it keeps its best trial, and publishes that only if it beats what the model had. */
 final class SearchReferee {
     private final World world;
     private final Referee referee;
-    private final Map<Long, Float> lowestLossBySearch = new HashMap<>();
+    private final Map<Long, Version> bestBySearch = new HashMap<>();
+    private final Map<Long, Long> stoppedAt = new HashMap<>();
 
     SearchReferee(World world, Referee referee) {
         this.world = world;
@@ -27,9 +30,49 @@ final class SearchReferee {
     }
 
     void committed(Job trial, Version version) {
-        version.heldOutLoss()
-                .ifPresent(loss ->
-                        lowestLossBySearch.merge(trial.trial().orElseThrow().search(), loss, Math::min));
+        if (version.heldOutLoss().isPresent()) {
+            bestBySearch.merge(
+                    trial.trial().orElseThrow().search(),
+                    version,
+                    BinaryOperator.minBy(Comparator.comparing(SearchReferee::lossOf)));
+        }
+    }
+
+    void running(Job job) {
+        if (job.stopping()) {
+            stoppedAt.putIfAbsent(job.id(), world.now());
+        }
+    }
+
+    private static float lossOf(Version version) {
+        return version.heldOutLoss().orElseThrow();
+    }
+
+    /** A search fails only for a file that is really gone. Without failing, it gives a trial up only if it is stopped during a fault. */
+    private boolean mayEndWithNothing(Job job, Job.Ending ending) {
+        Optional<Version> best = Optional.ofNullable(bestBySearch.get(job.id()));
+        if (ending.error().isPresent()) {
+            String error = ending.error().get();
+            return referee.namesDestroyedFile(error)
+                    || (error.startsWith("The best trial is lost")
+                            && best.filter(referee::isDestroyed).isPresent());
+        }
+        return best.isEmpty()
+                ? job.stopping() || job.terms().deadline().isPresent()
+                : job.stopping()
+                        && !world.isWell()
+                        && ending.unpublishedBecause().orElseThrow().contains("was the best");
+    }
+
+    /** A stop alone is no reason to leave the best trial unjudged. It takes a long scan or a fault as well. */
+    private boolean mayGoUnjudged(Job job, Snapshot before, List<Version> rivals) {
+        String reason = job.ending().orElseThrow().unpublishedBecause().orElseThrow();
+        if (reason.contains("has recorded no loss to compare with")) {
+            return rivals.stream().anyMatch(referee::isDestroyed);
+        }
+        boolean hurried = job.stopping() && (!world.isWell() || world.scannedAt >= stoppedAt.get(job.id()));
+        return reason.contains("before its best trial was judged")
+                && (hurried || referee.isAnyDestroyed(referee.filesOf(before, "job/", "recipe/", "model/")));
     }
 
     void ended(Job job, Snapshot before, Snapshot after, Model model) {
@@ -39,18 +82,10 @@ final class SearchReferee {
         world.check(moved == ending.published(), "Search %d misreports its publication", job.id());
         world.count(
                 ending.error().isPresent() ? "failed search" : job.stopping() ? "stopped search" : "finished search");
-        boolean mustEnd = job.stopping() || job.terms().deadline().isPresent();
         Optional<Version> result = ending.version().filter(version -> version.job() == job.id());
         if (result.isEmpty()) {
             world.check(!moved, "Promise 2: search %d published what it did not make", job.id());
-            world.check(
-                    ending.error()
-                            .map(error -> referee.isAnyDestroyed(referee.filesOf(before, ""))
-                                    || (job.stopping() && !world.isWell()))
-                            .orElse(mustEnd && !lowestLossBySearch.containsKey(job.id())),
-                    "Search %d threw its trials away: %s",
-                    job.id(),
-                    ending);
+            world.check(mayEndWithNothing(job, ending), "Search %d threw its trials away: %s", job.id(), ending);
             return;
         }
         long source = Long.parseLong(Jobs.find(before, job.id())
@@ -60,7 +95,7 @@ final class SearchReferee {
                 .snapshot());
         float loss = ToyValidator.loss(result.get(), source);
         world.check(
-                loss <= lowestLossBySearch.getOrDefault(job.id(), loss),
+                !bestBySearch.containsKey(job.id()) || loss <= lossOf(bestBySearch.get(job.id())),
                 "Search %d passed over a better trial",
                 job.id());
         List<Version> rivals = Stream.concat(
@@ -73,7 +108,7 @@ final class SearchReferee {
                         .allMatch(rival -> loss < ToyValidator.loss(rival, source) || referee.isDestroyed(rival));
         world.check(
                 moved == wins
-                        || (!moved && (job.stopping() || referee.isAnyDestroyed(referee.filesOf(before, ""))))
+                        || (!moved && mayGoUnjudged(job, before, rivals))
                         || (!moved
                                 && referee.isTooBad(
                                         result.get(),

@@ -19,7 +19,8 @@ final class StallWatch {
     private static final int SILENT_LOOKS_MAX = 15;
 
     /** Where a job was seen to stand. If the same is seen again, nothing has happened. */
-    private record Position(Boot leader, Job job, long iteration, long committed, String activity, long written) {}
+    private record Position(
+            Boot leader, Job job, long iteration, long committed, String activity, long written, int scanned) {}
 
     private final World world;
     private final Map<Position, Integer> silentLooks = new HashMap<>();
@@ -58,11 +59,12 @@ final class StallWatch {
                             .map(recipe -> Versions.latestNumber(snapshot, recipe.model()))
                             .orElse(-1L),
                     status.activity().orElse(""),
-                    job.search().isPresent() ? world.signsOfWriting : 0);
+                    job.search().isPresent() ? world.signsOfWriting : 0,
+                    world.signsOfScanning.count(gateway.store));
             if (status.stalledBecause().isPresent()) {
                 world.count("explained stall");
                 silentLooks.remove(position);
-            } else if (world.now() >= world.scannedUntil) {
+            } else {
                 world.check(
                         silentLooks.merge(position, 1, Integer::sum) <= SILENT_LOOKS_MAX,
                         "Job %d stands still, and does not say why: %s",

@@ -9,6 +9,7 @@ import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.tensor.SplitMix;
+import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.TrainingRecipe;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Stands in for the held-out rows. They are a copy of the source's one number, and a loss is a hash of that and of the weights. */
 public record ToyValidator(Store store) implements Validator {
@@ -75,14 +77,26 @@ public record ToyValidator(Store store) implements Validator {
         return loss(version, sourceOf(recipe));
     }
 
-    /** Some scans outlast the patience of a stop. */
-    private static void scan(World world) {
+    /** Some scans outlast the patience of a stop. Every other one of those stands still, unless that would make its job give up. */
+    private void scan(World world) {
         ProgressWatch watch = world.watchByStrand.get(Jdk.currentThread());
         if (world.withSearches && watch != null && world.random.nextInt(3) == 0) {
+            boolean moves = world.longScans++ % 2 == 1
+                    || Jobs.all(world.consensus.truth()).stream()
+                            .anyMatch(job ->
+                                    job.isActive() && job.terms().deadline().isPresent());
+            world.count(moves ? "long scan" : "scan that stands still");
+            var rows = new AtomicLong();
             try (var _ = watch.during(
-                    () -> ProgressWatch.follow(() -> ProgressWatch.Reading.ofQuery(world.now(), "a scan")))) {
-                world.scannedUntil = world.now() + LONG_SCAN.toNanos();
-                Jdk.sleep(LONG_SCAN);
+                    () -> ProgressWatch.follow(() -> ProgressWatch.Reading.ofQuery(rows.get(), "a scan")))) {
+                for (long second = 0; second < LONG_SCAN.toSeconds(); second++) {
+                    world.scannedAt = world.now();
+                    Jdk.sleep(Duration.ofSeconds(1));
+                    if (moves) {
+                        rows.incrementAndGet();
+                        world.signsOfScanning.add(store);
+                    }
+                }
             } catch (InterruptedException _) {
                 throw new CancellationException("The scan was cancelled");
             }

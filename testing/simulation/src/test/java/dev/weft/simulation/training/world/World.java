@@ -1,5 +1,7 @@
 package dev.weft.simulation.training.world;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.Address;
@@ -58,8 +60,13 @@ public final class World extends SimulatedWorld {
     /** Whether users search and often stop, scans for held-out rows may be long, and nodes both leave and lose their disks. */
     public boolean withSearches;
 
-    /** When the latest long scan ends. Until then its job is at work, though it gets no further. */
-    public long scannedUntil;
+    /** How often the long scans of each gateway, known by its store, have moved on. */
+    public final Multiset<Store> signsOfScanning = HashMultiset.create();
+
+    int longScans;
+
+    /** When a long scan was last under way. */
+    public long scannedAt = -1;
 
     /** How often the files that a driver writes have moved on. A search may write many files again, each to a slow disk. */
     public long signsOfWriting;
