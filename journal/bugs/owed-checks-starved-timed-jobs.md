@@ -13,4 +13,4 @@
 
 **Fix.** A job whose time is up waits for them as for any other check. A stop does not.
 
-**Cost.** Such a job overruns its interval, and may leave the training to the next. If the scans outlast the interval by ten minutes, it still takes a longer job to settle them.
+**Cost.** Such a job overruns its interval, and may leave the training to the next. Scans that outlast it by ten minutes are [shared among several jobs](long-owed-checks-were-begun-anew.md).

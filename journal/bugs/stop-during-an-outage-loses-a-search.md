@@ -1,8 +1,8 @@
-# A search that is stopped while its result cannot be committed fails, and loses its trials
+# A search that was stopped while nothing could be committed failed, and said that a retry would help
 
 - **Area:** jobs
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent check of recorded runs
 - **Reproduction:** none
 - **Test:** `SearchEndingTest.aStopDuringAnOutageDoesNotFailTheSearch`
@@ -11,6 +11,14 @@
 
 **Cause.** A trial that is not judged is committed along with a copy of the model's own version, which must be read for that. When [the curfew](search-kept-no-curfew.md) is over, `SearchDriver.setBack` ends the search with the last passing error.
 
-**What was tried.** Nothing yet. A stop may not wait for absent nodes, and trials have no place outside a running search.
+**Fix.** It ends as every stalled job does: without an error, at the model's last version. `not_published_because` names the fault, the best trial and its version, and `system.trials` keeps that trial's options. The same holds ten minutes after an interval.
 
-**Until it is fixed.** Bring nodes back before you stop a search.
+**Cost.** The trial's weights are still let go, and must be trained again. No commit can keep them:
+
+| Option | Against it |
+|---|---|
+| Wait for the holders | A stalled job must stop at once, and the model would be locked for as long as they are away |
+| Commit the trial, and the model's own version after it unread | Its copies are not counted, which is [X3](stopped-search-committed-one-copy.md). If the holders never return, a copy cannot be computed again, while the original can |
+| Commit the trial alone | A fault would make the model go on from weights that nothing has judged |
+
+Keeping the trial outside the model until the nodes are back would need a statement that takes it up. That was not built.

@@ -8,7 +8,6 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.FileRef;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Searches;
@@ -83,17 +82,21 @@ final class SearchEndingTest {
     }
 
     @Test
-    @KnownBug(value = "stop-during-an-outage-loses-a-search", failsWith = "the error of the stopped search")
     void aStopDuringAnOutageDoesNotFailTheSearch() throws Exception {
-        staged.train(0.4f);
+        Version own = staged.train(0.4f);
         staged.search(UNTIMED, 0.3f);
         staged.nodes.stream().skip(1).forEach(ClusterNode::close);
         staged.stop();
         staged.drive(1000);
 
-        assertThat(staged.awaitEnd().error())
-                .as("the error of the stopped search")
-                .isEmpty();
+        Job.Ending ending = staged.awaitEnd();
+        assertThat(ending.error()).as("the error of the stopped search").isEmpty();
+        assertThat(ending.version()).contains(own);
+        assertThat(ending.unpublishedBecause().orElseThrow())
+                .contains("Trial 1 was the best", "VERSION 5")
+                .doesNotContain("retried");
+        assertThat(staged.job().search().orElseThrow().leader().flatMap(Trial::best))
+                .contains(new Trial.Score(5, 0.3f, "0.3"));
     }
 
     @Test

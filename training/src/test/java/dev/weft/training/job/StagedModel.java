@@ -61,6 +61,7 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -93,6 +94,7 @@ final class StagedModel implements Validator, AutoCloseable {
     final Model model;
     volatile Runnable whileSampling = () -> {};
     volatile Runnable whileJudging = () -> {};
+    volatile Consumer<Version> whileScoring = _ -> {};
 
     private final Path directory;
     private final List<Store> stores;
@@ -352,6 +354,7 @@ final class StagedModel implements Validator, AutoCloseable {
 
     @Override
     public float loss(Model scored, Version version, FileRef drawn) {
+        whileScoring.accept(version);
         return Float.parseFloat(version.fingerprint());
     }
 

@@ -13,38 +13,54 @@ import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Makes up the checks that the last job had no time for, so that early stopping ends where it would have without that hurry. */
-record OwedChecks(ClusterNode cluster, Store store, Validator validator) {
-    /** Changes nothing if the job or the versions are no longer those of the snapshot. A version that is lost goes unchecked. */
-    void makeUp(Snapshot snapshot, Job job) {
+public record OwedChecks(ClusterNode cluster, Store store, Validator validator) {
+    /**
+     * Records each check as it is made, so that a job which must end leaves fewer to the next. It ends early if someone else changes the
+     * job or the versions. A version that is lost goes unchecked.
+     */
+    public void makeUp(Snapshot start, Job job) {
         Model model = job.recipe().orElseThrow().model();
+        Snapshot snapshot = start;
         Version latest = Versions.latest(snapshot, model).orElseThrow();
         TrainingRecipe recipe = Versions.recipeOf(snapshot, model, latest);
         Optional<HoldoutTrend> trend = latest.trend();
         Optional<Version.HeldOut> drawn = latest.heldOut();
-        List<Version> settled = new ArrayList<>();
         try (OpenLease open = store.openLease("the checks of model " + model.name())) {
-            for (Version version : Versions.all(snapshot, model)) {
-                if (latest.unchecked().contains(version.number())
-                        && DamageProbe.whatIsLost(version, store).isEmpty()) {
-                    HoldoutCheck check = HoldoutCheck.of(version, recipe, drawn, validator, open.lease());
+            for (long number : latest.unchecked()) {
+                Optional<Version> whole = Versions.find(snapshot, model, number)
+                        .filter(version ->
+                                DamageProbe.whatIsLost(version, store).isEmpty());
+                if (whole.isPresent()) {
+                    HoldoutCheck check = HoldoutCheck.of(whole.get(), recipe, drawn, validator, open.lease());
                     drawn = check.drawn();
                     trend = Optional.of(HoldoutTrend.after(
                             trend,
-                            version.number(),
+                            number,
                             check.loss(),
                             model.options().validation().orElseThrow()));
                 }
-                if (version.number() >= latest.unchecked().getFirst()) {
-                    settled.add(version.measured(version.smoothedLoss(), trend, version.heldOut())
-                            .owing(List.of()));
+                List<Version> settled = settled(Versions.all(snapshot, model), number, trend);
+                cluster.catalog().commit(Jobs.amend(snapshot, job, settled));
+                snapshot = cluster.catalog().snapshot();
+                if (!Jobs.find(snapshot, job.id()).equals(Optional.of(job))
+                        || !Versions.latest(snapshot, model).equals(Optional.of(settled.getLast()))) {
+                    return;
                 }
             }
         }
-        cluster.catalog().commit(Jobs.amend(snapshot, job, settled));
+    }
+
+    private static List<Version> settled(List<Version> versions, long checked, Optional<HoldoutTrend> trend) {
+        return versions.stream()
+                .filter(version -> version.number() >= checked)
+                .map(version -> version.measured(version.smoothedLoss(), trend, version.heldOut())
+                        .owing(version.unchecked().stream()
+                                .filter(owed -> owed > checked)
+                                .toList()))
+                .toList();
     }
 }

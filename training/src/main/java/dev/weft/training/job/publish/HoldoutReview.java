@@ -72,7 +72,16 @@ final class HoldoutReview {
             String reason = "Training stopped early, but cannot go back to its best version. " + e.getMessage();
             return new HoldoutVerdict(Optional.empty(), Optional.of(reason));
         }
-        return job.hasMade(result) ? verdictOn(result) : HoldoutVerdict.NONE;
+        return job.hasMade(result) ? verdictOn(result) : new HoldoutVerdict(Optional.empty(), checksStillOwed());
+    }
+
+    private Optional<String> checksStillOwed() {
+        return latest.unchecked().isEmpty()
+                        || !Versions.recipeOf(snapshot, model, latest).isSameCourseAs(recipe)
+                ? Optional.empty()
+                : Optional.of(
+                        "An earlier job skipped checks, which must be made before training goes on, and %d are left; a job with a longer interval, or with none, gets through them"
+                                .formatted(latest.unchecked().size()));
     }
 
     /** A trial has learned nothing from the model's own versions, so it gets no margin: it must beat the latest and the published one. */

@@ -196,9 +196,26 @@ public final class SearchDriver implements AutoCloseable {
         if (judging && (overdue || (hopeless && hasBegunJudging))) {
             judging = false;
             failures = 0;
+        } else if (overdue && diagnosis.outlook() == Diagnosis.Outlook.PASSING) {
+            finisher().finishWithoutTrial(run, Optional.empty(), Optional.of(cutShortBy(diagnosis.reason())));
         } else if (overdue || hopeless) {
             finisher().finishUnjudged(run, trouble);
         }
+    }
+
+    /** Like any stalled job, the search ends at the model's last version. Its record keeps all that it takes to compute a trial again. */
+    private String cutShortBy(String fault) {
+        String leader = recorded()
+                .flatMap(Job::search)
+                .flatMap(Search::leader)
+                .map(best ->
+                        ". Trial %d was the best; a new model with its options in system.trials, trained TO VERSION %d on the same rows, gets its weights"
+                                .formatted(
+                                        best.number(), best.best().orElseThrow().version()))
+                .orElse("");
+        // The fault's advice, to try again, no longer holds.
+        return "The search had to end while nothing could be committed (%s)%s"
+                .formatted(fault.replaceFirst("; [^;]*(retried|try again)[^;]*$", ""), leader);
     }
 
     /** Returns whether there may be more to do at once. */
