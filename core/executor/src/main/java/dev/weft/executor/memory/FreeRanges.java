@@ -29,6 +29,13 @@ final class FreeRanges {
         return copy;
     }
 
+    /** Whether all of a range is free. */
+    boolean covers(long offset, long length) {
+        int found = Arrays.binarySearch(offsets, 0, count, offset);
+        int index = found >= 0 ? found : -found - 2;
+        return index >= 0 && offset + length <= offsets[index] + lengths[index];
+    }
+
     /** Takes the lowest free range that is long enough, and returns its offset, or {@link #NO_ROOM}. */
     long takeLowest(long length) {
         for (int index = 0; index < count; index++) {

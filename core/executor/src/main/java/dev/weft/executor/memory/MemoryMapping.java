@@ -15,6 +15,7 @@ final class MemoryMapping {
     private static final int READ_WRITE = 0x3;
     private static final int PRIVATE_ANONYMOUS_UNRESERVED = LINUX ? 0x4022 : 0x1042;
     private static final int HUGE_PAGES = 14;
+    private static final int NOT_NEEDED = 4;
 
     private static final MethodHandle MMAP = function(
             "mmap", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
@@ -34,6 +35,11 @@ final class MemoryMapping {
             call(MADVISE, start, bytes, HUGE_PAGES);
         }
         return start.reinterpret(bytes);
+    }
+
+    /** Gives whole pages back. They stay mapped, but lose what they held. */
+    static void discard(MemorySegment pages) {
+        call(MADVISE, pages, pages.byteSize(), NOT_NEEDED);
     }
 
     static void unmap(MemorySegment memory) {

@@ -43,6 +43,7 @@ public final class MemoryPool {
     private final MemorySegment memory;
     private final NodeMemory.Account account;
     private final FreeRanges free = new FreeRanges();
+    private final IdlePages idlePages;
     private final List<Block> spillable = new ArrayList<>();
     private final AtomicInteger users = new AtomicInteger(1);
     private final ScratchFile scratch;
@@ -175,6 +176,7 @@ public final class MemoryPool {
     public MemoryPool(long bytes, NodeMemory.Account account, Path scratchDirectory) {
         this.account = account;
         memory = MemoryMapping.map(bytes);
+        idlePages = new IdlePages(memory, free);
         scratch = new ScratchFile(scratchDirectory);
         overflow = new OverflowFile(scratchDirectory, "overflow", OVERFLOW_UNIT_BYTES);
         free.add(0, bytes / Matrix.ALIGNMENT * Matrix.ALIGNMENT);
@@ -211,6 +213,14 @@ public final class MemoryPool {
                 }
             }
         }
+    }
+
+    /**
+     * Gives back the pages that no block has used since the last call. The run's account keeps its claim to them, so a share that
+     * returns finds room.
+     */
+    public synchronized void giveBackIdlePages() {
+        idlePages.sweep();
     }
 
     public synchronized long highWater() {
@@ -412,6 +422,7 @@ public final class MemoryPool {
             block.place = NOT_SPILLABLE;
         }
         free.add(offset, length);
+        idlePages.freed(offset, length);
     }
 
     private static long aligned(long bytes) {

@@ -39,6 +39,9 @@ import java.util.stream.IntStream;
  * on any failure it stops, and the job starts another run from the last committed version.
  */
 public final class Run implements BlockExecutor.Running, AutoCloseable {
+    /** A page of the pool goes back once it has been idle for so long, and for a whole iteration. */
+    private static final long PAGE_IDLE_NANOS = 10_000_000_000L;
+
     private final RunSpec spec;
     private final RunCallbacks runCallbacks;
     private final MemoryPool pool;
@@ -192,6 +195,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     }
 
     private void report() throws InterruptedException {
+        long sweptAt = System.nanoTime();
         while (true) {
             ReadyQueue.Finished finished = reports.take();
             KeyExchange.FrozenTables rows = keys.finish(finished.iteration(), finished.tiles() != null);
@@ -201,6 +205,10 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
                 runCallbacks.keep(freeze(finished.iteration(), finished.tiles(), rows));
             }
             runCallbacks.finished(finished.iteration(), finished.loss());
+            if (System.nanoTime() - sweptAt >= PAGE_IDLE_NANOS) {
+                pool.giveBackIdlePages();
+                sweptAt = System.nanoTime();
+            }
         }
     }
 

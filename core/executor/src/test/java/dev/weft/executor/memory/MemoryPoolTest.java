@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.executor.NodeMemory;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,7 +135,6 @@ final class MemoryPoolTest {
     /** So it is when a node's share of a job has been large for a while, and has then shifted to others. */
     @Test
     @EnabledOnOs(OS.LINUX)
-    @KnownBug(value = "node-keeps-the-memory-of-its-largest-share", failsWith = "resident megabytes")
     void aPoolThatHoldsLittleAgainGivesItsPagesBack() throws IOException {
         MemoryPool pool = new MemoryPool(256 << 20, scratch);
         long address = pool.allocate(1 << 20).memory().address();
@@ -144,10 +143,46 @@ final class MemoryPoolTest {
         share.forEach(block -> block.memory().fill((byte) 1));
 
         share.forEach(MemoryPool.Block::release);
+        pool.giveBackIdlePages();
+        pool.giveBackIdlePages();
 
         long resident = residentKilobytesOfMappingAt(address);
         pool.leave();
         assertThat(resident >> 10).as("resident megabytes").isLessThan(30);
+    }
+
+    @Test
+    void pagesThatEachIterationTakesAgainAreKept() {
+        MemoryPool pool = new MemoryPool(256 << 20, scratch);
+        for (int iteration = 0; iteration < 5; iteration++) {
+            MemoryPool.Block block = pool.allocate(8 << 20);
+            assertThat(block.memory().get(ValueLayout.JAVA_INT, 4 << 20)).isEqualTo(iteration);
+            block.memory().set(ValueLayout.JAVA_INT, 4 << 20, iteration + 1);
+            block.release();
+            pool.giveBackIdlePages();
+        }
+        pool.leave();
+    }
+
+    @Test
+    void givingPagesBackLeavesEveryLiveBlockWhole() {
+        MemoryPool pool = new MemoryPool((100 << 20) + 4096, scratch);
+        MemorySegment ones = MemorySegment.ofArray(new byte[8 << 20]).fill((byte) 1);
+        Random random = new Random(1);
+        List<MemoryPool.Block> live = new ArrayList<>();
+        for (int step = 0; step < 500; step++) {
+            if (live.size() <= random.nextInt(6)) {
+                live.add(pool.allocate(random.nextLong(ones.byteSize())));
+                live.getLast().memory().fill((byte) 1);
+            } else {
+                MemoryPool.Block block = live.remove(random.nextInt(live.size()));
+                MemorySegment memory = block.memory();
+                assertThat(memory.mismatch(ones.asSlice(0, memory.byteSize()))).isEqualTo(-1);
+                block.release();
+            }
+            pool.giveBackIdlePages();
+        }
+        pool.leave();
     }
 
     private static long residentKilobytesOfMappingAt(long address) throws IOException {
