@@ -22,6 +22,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,7 +61,8 @@ final class WarmUpTest {
     }
 
     static void main() {
-        KernelCalibration.warmUp();
+        // A node goes on after a minute, compiled or not, and starved cores need longer.
+        KernelCalibration.warmUp(Duration.ofMinutes(8));
         for (int rows : List.of(64, 96, 128, 47, 250)) {
             for (int cols : List.of(1024, 700, 16)) {
                 Matrix x = Samples.normal(rows, 1101, 1);

@@ -32,6 +32,8 @@ final class IntegerExercises {
         return List.of(
                 () -> Products.packLeft(rows, false, false, Quantization.SIGNED, buffer),
                 () -> Products.packRight(square, false, false, Quantization.FULL, buffer),
+                () -> Products.packLeft(square, true, false, Quantization.SIGNED, buffer),
+                () -> Products.packRight(rows, true, false, Quantization.FULL, buffer),
                 product(8, 64, 128),
                 partialSums(),
                 rounding(rows, filled(1, 2 * SEGMENT)));

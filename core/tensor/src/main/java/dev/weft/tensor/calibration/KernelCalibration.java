@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs the kernels until the JIT has compiled them, and measures their speed. */
 public final class KernelCalibration {
-    private static final long WARM_UP_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
+    private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(60);
     private static final long MEASURE_NANOS = Duration.ofMillis(50).toNanos();
 
     /**
@@ -47,12 +47,17 @@ public final class KernelCalibration {
 
     /** Returns once the JIT has compiled the kernels that training uses most, or after a minute. Later calls return at once. */
     public static void warmUp() {
+        warmUp(WARM_UP_LIMIT);
+    }
+
+    /** @param limit counts only in the first call of a process */
+    public static void warmUp(Duration limit) {
         Products.requireFma();
         synchronized (KernelCalibration.class) {
             if (warmUp == null) {
                 // Allocation is not counted for virtual threads.
                 warmUp = CompletableFuture.runAsync(
-                        KernelCalibration::exerciseUntilCompiled,
+                        () -> exerciseUntilCompiled(limit),
                         Thread.ofPlatform().name("kernel-warm-up").daemon()::start);
             }
         }
@@ -93,11 +98,11 @@ public final class KernelCalibration {
         return nanos[runs / 2];
     }
 
-    private static void exerciseUntilCompiled() {
+    private static void exerciseUntilCompiled(Duration limit) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long start = System.nanoTime();
         List<Runnable> waiting = exercises();
-        while (!waiting.isEmpty() && System.nanoTime() - start < WARM_UP_LIMIT_NANOS) {
+        while (!waiting.isEmpty() && System.nanoTime() - start < limit.toNanos()) {
             waiting.removeIf(exercise -> {
                 long before = threads.getCurrentThreadAllocatedBytes();
                 exercise.run();
