@@ -322,7 +322,7 @@ Samples show that threads rise and fall with a gateway's role, as leader or as a
 | Idle connections | Most of 45 sockets | [Fixed](bugs/idle-connections-outlasted-their-burst.md) |
 | The leader's services | 12 threads | They belong to the role |
 | Native buffers, from fault to fault | Up to 20 MB | [A cause is fixed](bugs/scratch-of-ended-threads-piles-up.md) |
-| Memory outside the JVM's account, probably the job's pool, and new code | 40 to 80 MB | [Open](bugs/node-keeps-the-memory-of-its-largest-share.md) |
+| Memory outside the JVM's account, probably the job's pool, and new code | 40 to 80 MB | [The pool's part is fixed](bugs/node-keeps-the-memory-of-its-largest-share.md) |
 
 Two short nights with a fault every 70 and 80 s, stopped after four and ten minutes, showed no drift of threads or sockets on gateways or on the worker. Neither left the job stuck on two nodes.
 We first guessed that a spare at half speed was enough for that, but the planner still takes it. We also suspected oneDNN's code, which is bounded at 51 shapes.

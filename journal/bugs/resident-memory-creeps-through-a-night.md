@@ -6,7 +6,7 @@
 - **Found by:** the benchmark of a long night
 - **Reproduction:** none; [the long night](../testing.md#a-long-night) shows it
 - **Test:** `IdleMemoryTest.theSameStatementAgainAndAgainTakesAtMostThriceWhatItHolds`, which shows that bursts of work still enlarge the heap for garbage; `SteadyHeapTest` for the part that is fixed
-- **Known issue:** On a node of one or two cores, bursts of work enlarge the heap with garbage, and the node keeps that memory. We have not seen it pass `--memory`, so let each node have all of that.
+- **Known issue:** On a node of one or two cores, bursts of work enlarge the heap with garbage, and the node keeps that memory. No long night has passed. We have not seen a node pass `--memory`, so let each node have all of that.
 
 **How it showed.** The long night allows 0.5 MB a minute, and both of its runs failed, with 1.8 to 2.9.
 

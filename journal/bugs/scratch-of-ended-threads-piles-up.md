@@ -2,7 +2,7 @@
 
 - **Area:** limits
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** the developers, while tracing the long nights
 - **Reproduction:** none
 - **Test:** `ScratchTest`
@@ -11,7 +11,9 @@
 
 **Cause.** Each attempt has new threads, and each thread has its own `Scratch`. That of an ended thread is freed only by a full collection, which a small node makes every 20 to 30 minutes.
 
-**What was tried.** A new thread inherited the scratch of one that had ended, and the test passed. In the next full run, on an overloaded machine, `WarmUpTest.realShapesNeedNoMoreCompiling` found a kernel making garbage.
-The change lay on that kernel's path, so we took it back. That it was the cause is not shown.
+**Fix.** Scratch comes from malloc, and a virtual thread that waits for its owner's end frees it. A piece that is outgrown is freed at once. We saw the test fail without this, with 1,360 MB still mapped.
 
-**Until it is fixed.** Let each node have all of its `--memory`.
+An earlier fix let a new thread inherit the scratch of one that had ended. We took it back after one failure of `WarmUpTest`, which has [two other causes](warm-up-left-out-transposed-integers.md).
+
+**Cost.** A virtual thread waits for each thread and each kind of scratch that it has used. A call that finds its scratch large enough does what it did before.
+Other native buffers are still left to the collector, such as the half megabyte in which an attempt stages its versions.
