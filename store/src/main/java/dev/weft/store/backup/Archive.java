@@ -86,6 +86,10 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
                     .map(time -> TIME.parse(time.group(), Instant::from));
         }
 
+        private boolean isOfFormatThree() {
+            return NAME_OF_FORMAT_3.matcher(name).matches();
+        }
+
         private String item(String suffix) {
             return equals(SINGLE) ? SINGLE_INDEX : DATES + "/" + name + suffix;
         }
@@ -108,11 +112,12 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     }
 
     private static boolean isFinished(String date, Set<String> names) {
-        if (names.contains(date + OPEN)) {
-            return names.containsAll(List.of(date + INDEX, date + LIST));
-        }
-        // In format 3, a backup or an expiry that broke off left a list alone.
-        return names.contains(date + INDEX) || !NAME_OF_FORMAT_3.matcher(date).matches();
+        return !names.contains(date + OPEN) || names.containsAll(List.of(date + INDEX, date + LIST));
+    }
+
+    /** In format 3, a backup or an expiry that broke off left a list alone, just as the loss of an index does. */
+    boolean mayHaveBrokenOff(Dated date) throws IOException {
+        return date.isOfFormatThree() && !target.has(date.item(INDEX));
     }
 
     public <T> T index(Dated date, Class<T> type) throws IOException {
@@ -127,7 +132,8 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
         } catch (ZipException | EOFException | IllegalArgumentException e) {
             throw damaged(date, INDEX, "damaged", e);
         } catch (NoSuchFileException e) {
-            throw damaged(date, INDEX, "missing", e);
+            String doubt = ", so that backup may have broken off. Choose another with --date, or put the file back";
+            throw damaged(date, INDEX, date.isOfFormatThree() ? "missing" + doubt : "missing", e);
         }
     }
 
@@ -178,26 +184,31 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
         return files;
     }
 
-    /** Reading to the end fails with a {@link VerifiedInput.Mismatch} if the file is damaged. */
-    InputStream open(FileRef file) throws IOException {
-        try {
-            return new VerifiedInput(file, openById(file));
-        } catch (NoSuchFileException _) {
-            InputStream bytes = target.open(FILES + "/" + file);
-            return new VerifiedInput(file, file.manifest() ? fromJson(file, bytes) : bytes);
-        }
+    /** Reads a file's bytes to their end, and leaves nothing behind if that fails. */
+    interface Reading<T> {
+        T of(InputStream bytes) throws IOException;
     }
 
-    private InputStream openById(FileRef file) throws IOException {
-        try {
-            return target.open(nameOf(file));
-        } catch (NoSuchFileException _) {
-            return target.open(nameOf(file) + SPARE);
+    /**
+     * Tries each name that a file may have, until one gives its bytes.
+     *
+     * @throws VerifiedInput.Mismatch if none does
+     */
+    <T> T read(FileRef file, Reading<T> reading) throws IOException {
+        String byReference = FILES + "/" + file;
+        for (String name : List.of(nameOf(file), nameOf(file) + SPARE, byReference)) {
+            try (InputStream bytes = target.open(name)) {
+                boolean isJson = file.manifest() && name.equals(byReference);
+                return reading.of(new VerifiedInput(file, isJson ? fromJson(file, bytes) : bytes));
+            } catch (NoSuchFileException | VerifiedInput.Mismatch _) {
+                // The next name may have a sound copy.
+            }
         }
+        throw new VerifiedInput.Mismatch(file);
     }
 
     private static InputStream fromJson(FileRef file, InputStream json) throws IOException {
-        try (json) {
+        try {
             return new ByteArrayInputStream(ManifestCache.encode(Json.read(json.readAllBytes(), Manifest.class))
                     .array());
         } catch (IllegalArgumentException _) {
@@ -206,9 +217,9 @@ public record Archive(TargetAddress address, BackupTarget target) implements Aut
     }
 
     public Manifest manifest(FileRef file) {
-        try (InputStream in = open(file)) {
-            return ManifestCache.decode(file, ByteBuffer.wrap(in.readAllBytes()));
-        } catch (NoSuchFileException | VerifiedInput.Mismatch e) {
+        try {
+            return read(file, bytes -> ManifestCache.decode(file, ByteBuffer.wrap(bytes.readAllBytes())));
+        } catch (VerifiedInput.Mismatch e) {
             throw new ClusterException(describeDamage(file), e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

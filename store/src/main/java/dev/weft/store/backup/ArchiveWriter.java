@@ -131,14 +131,23 @@ public final class ArchiveWriter implements AutoCloseable {
         }
     }
 
-    /** Deletes all backups but the latest few, with the files that only they need, and returns how many went. It deletes nothing if one of those few is damaged. */
+    /**
+     * Deletes all backups but the latest few, with the files that only they need, and returns how many went. It deletes nothing if one of
+     * those few is damaged. One among them that may have broken off is kept too, and not counted.
+     */
     public int keepLatest(int count) throws IOException {
-        List<Archive.Dated> expired = List.copyOf(dates.subList(0, Math.max(0, dates.size() - count)));
+        int firstKept = dates.size();
+        for (int counted = 0; counted < count && firstKept > 0; firstKept--) {
+            if (!archive.mayHaveBrokenOff(dates.get(firstKept - 1))) {
+                counted++;
+            }
+        }
+        List<Archive.Dated> expired = List.copyOf(dates.subList(0, firstKept));
         if (!expired.isEmpty()) {
             dates.removeAll(expired);
             FileSet needed = archive.filesOf(dates);
             for (Archive.Dated kept : dates) {
-                archive.checkIndex(kept);
+                if (!archive.mayHaveBrokenOff(kept)) { archive.checkIndex(kept); }
             }
             // What only a damaged list named is left for the next backup to delete.
             FileSet released = archive.filesOf(expired, _ -> {});

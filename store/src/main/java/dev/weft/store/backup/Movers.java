@@ -278,7 +278,7 @@ public final class Movers {
             archive.target().put(save.nameFor(file), file.size(), (position, into) -> store.read(file, position, into));
             return Optional.empty();
         }
-        try (InputStream bytes = archive.open(file)) {
+        return archive.read(file, bytes -> {
             if (chore instanceof Chore.Load load) {
                 try (FileWriter writer = store.create(load.lease(), load.placement())) {
                     pour(bytes, writer);
@@ -290,7 +290,7 @@ public final class Movers {
                 pour(bytes, OutputStream.nullOutputStream());
             }
             return Optional.empty();
-        }
+        });
     }
 
     private static void pour(InputStream from, OutputStream to) throws IOException {

@@ -1,5 +1,6 @@
 package dev.weft.sql.io.backup;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,17 +87,47 @@ final class DamagedBackupsTest {
     }
 
     @Test
-    void aBackupOfFormatThreeThatBrokeOffIsNoDamage() throws Exception {
-        Path list = dir.resolve("backup/dates/000000003-20200103T000000Z-0a1b2c3d.files.gz");
+    void aBackupOfFormatThreeThatBrokeOffBlocksNoOtherAndExpiresInItsTurn() throws Exception {
+        Path list = itemOfFormatThree(3, "files");
         Files.move(item(3, "files"), list);
         Files.delete(item(3, "json"));
 
-        assertThat(backups().list().lines()).hasSize(2);
-        assertThat(restore("")).isEqualTo(2);
+        assertThatThrownBy(() -> restore("")).hasMessageContainingAll("may have broken off", "--date");
+        assertThat(restore("2020-01-02")).isEqualTo(2);
 
         changeAndBackUp(4);
+        assertThat(restore("")).isEqualTo(4);
+        assertThat(backups().expire(2)).startsWith("Backups expired: 1;");
+        assertThat(restore("2020-01-02")).isEqualTo(2);
+        assertThat(backups().expire(1)).isEqualTo("Backups expired: 2; kept: 1.");
         assertThat(List.of(list, files.get(2))).noneMatch(Files::exists);
-        assertThat(backups().expire(2)).isEqualTo("Backups expired: 1; kept: 2.");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aBackupOfFormatThreeThatLosesItsIndexIsReportedAndKeptUntilThatIsBack(int day) throws Exception {
+        Files.move(item(day, "files"), itemOfFormatThree(day, "files"));
+        Files.move(item(day, "json"), dir.resolve("aside"));
+
+        assertThat(backups().list().lines()).hasSize(3).element(day - 1).asString().contains("is missing");
+        assertThatThrownBy(() -> restore(day == 3 ? "" : "2020-01-0" + day)).hasMessageContaining("is missing");
+        changeAndBackUp(4);
+
+        Files.move(dir.resolve("aside"), itemOfFormatThree(day, "json"));
+        assertThat(restore("2020-01-0" + day)).isEqualTo(day);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "?", "too long"})
+    void aDamagedFileGivesWayToItsSoundSpare(String damage) throws Exception {
+        Path spare = Files.copy(files.getLast(), Path.of(files.getLast() + ".spare"));
+        Files.writeString(files.getLast(), damage);
+
+        assertThat(backups().check("")).contains("is whole");
+        assertThat(restore("")).isEqualTo(3);
+
+        Files.writeString(spare, damage);
+        assertThatThrownBy(() -> restore("")).hasMessageContaining("is missing or damaged");
     }
 
     @Test
@@ -174,6 +205,10 @@ final class DamagedBackupsTest {
 
     private Path item(int day, String kind) {
         return dir.resolve("backup/dates/%1$09d-2020010%1$dT000000Z-0.%2$s.gz".formatted(day, kind));
+    }
+
+    private Path itemOfFormatThree(int day, String kind) {
+        return Path.of(item(day, kind).toString().replace("Z-0.", "Z-0a1b2c3d."));
     }
 
     private void changeAndBackUp(int content) throws Exception {
