@@ -11,6 +11,8 @@
 
 **Cause.** The check for whether a view may keep its old columns missed these two uses of a column's place.
 
-**Fix.** `Stars` knows both, and such a view fails as stale.
+**Fix.** That check knows both, and such a view fails as stale.
 
 **Cost.** It judges by the text, so it also refuses some harmless views, such as a union of stars over joins.
+
+**Since then** [one mechanism](views-still-saw-new-columns.md) has replaced this fix, with its limits and its cost.

@@ -14,3 +14,5 @@
 **Fix.** `ViewMends` then selects the stored columns by name, as the script `answers/views.sql` shows. Nothing stored changes. Views whose rows a new column could change, as with `DISTINCT *` or `UNION`, needed [another fix](some-views-of-a-star-go-stale.md).
 
 **Cost.** Such a view is analysed twice, and its own `ORDER BY` counts only with a `LIMIT`.
+
+**Since then** [one mechanism](views-still-saw-new-columns.md) has replaced this fix, with its limits and its cost.

@@ -23,7 +23,7 @@ SELECT * FROM filtered;
 > 1
 > 1
 
--- Where the stored columns do not tell which ones are new, the view fails.
+-- The view's own columns need not tell which ones are new.
 CREATE TABLE mailed AS SELECT 1 AS id, 'a@x' AS email;
 > changed: 1
 CREATE TABLE called AS SELECT 2 AS id, '555' AS phone;
@@ -41,12 +41,17 @@ ALTER TABLE called ADD COLUMN email varchar(3);
 ALTER TABLE ids ADD COLUMN email varchar(3);
 INSERT INTO ids VALUES (3, 'b@x');
 > changed: 1
-SELECT * FROM swapped;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.swapped': line 4:1: UNION query has different number of fields: 2, 3
-SELECT * FROM joined;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.joined': line 5:1: UNION query has different number of fields: 2, 3
+SELECT * FROM swapped ORDER BY id;
+> id | email
+> 1 | a@x
+> 2 | 555
+SELECT * FROM joined ORDER BY id;
+> id | email
+> 1 | a@x
+> 3 | n/a
 SELECT * FROM bracketed;
-> ERROR: line 1:15: View 'weft.answers_views_of_stars.bracketed' is stale or in invalid state: stored view column count (1) does not match column count derived from the view query analysis (2)
+> id
+> 3
 SELECT * FROM alike;
 > id | note
 > 3 | n/a
@@ -57,3 +62,41 @@ CREATE OR REPLACE TABLE points AS SELECT CAST(ROW(1, y) AS row(x integer, y inte
 > changed: 2
 SELECT * FROM of_fields;
 > ERROR: line 1:15: View 'weft.answers_views_of_stars.of_fields' is stale or in invalid state: stored view column count (1) does not match column count derived from the view query analysis (2)
+
+-- No part of a view's query sees a new column, whatever its name.
+CREATE TABLE l AS SELECT 1 AS k, 10 AS "a*/";
+> changed: 1
+CREATE TABLE r AS SELECT 1 AS k, 20 AS b;
+> changed: 1
+CREATE VIEW renamed AS SELECT * FROM l t (x, y);
+CREATE VIEW renamed_star AS SELECT l.* AS (x, y) FROM l;
+CREATE VIEW renamed_with AS WITH w (x, y) AS (TABLE l) SELECT * FROM w;
+CREATE VIEW keyed AS SELECT * FROM l JOIN r USING (k);
+CREATE VIEW sided AS SELECT l.*, b FROM l JOIN r ON l.k = r.k;
+CREATE VIEW counted AS SELECT count(*) AS n FROM (SELECT DISTINCT * FROM l);
+CREATE VIEW correlated AS SELECT k FROM r WHERE EXISTS (SELECT 1 FROM l WHERE b = 20);
+CREATE VIEW among AS SELECT k FROM r WHERE (k, 10) IN (SELECT * FROM l);
+CREATE VIEW excluded AS SELECT DISTINCT * FROM TABLE(exclude_columns(TABLE(l), DESCRIPTOR(k))) e;
+CREATE VIEW matched AS SELECT * FROM l MATCH_RECOGNIZE (ORDER BY k ALL ROWS PER MATCH PATTERN (p) DEFINE p AS true);
+CREATE VIEW beneath AS SELECT k FROM r;
+CREATE VIEW above AS TABLE beneath UNION SELECT 1;
+ALTER TABLE l ADD COLUMN b integer;
+INSERT INTO l VALUES (1, 10, 99);
+> changed: 1
+CREATE OR REPLACE VIEW beneath AS SELECT b, k FROM r;
+COMMENT ON VIEW keyed IS 'changed';
+TABLE renamed UNION TABLE renamed_star UNION TABLE renamed_with UNION TABLE matched;
+> x | y
+> 1 | 10
+TABLE keyed UNION TABLE sided;
+> k | a*/ | b
+> 1 | 10 | 20
+SELECT * FROM counted, correlated;
+> n | k
+> 1 | 1
+SELECT * FROM among, excluded, above;
+> k | a*/ | k
+> 1 | 10 | 1
+SELECT regexp_replace(view_definition, '\s+', '_') AS text FROM information_schema.views WHERE table_schema = current_schema AND table_name = 'beneath';
+> text
+> SELECT_b_,_k_FROM_r_

@@ -48,7 +48,7 @@ CREATE VIEW only_left AS SELECT l.* FROM lefts l EXCEPT SELECT * FROM steady;
 CREATE VIEW grouped AS SELECT *, count(*) AS n FROM lefts GROUP BY 1;
 CREATE VIEW self_grouped AS SELECT *, count(*) AS n FROM lefts GROUP BY AUTO;
 CREATE VIEW greatest AS SELECT *, -x AS down FROM lefts ORDER BY 2 LIMIT 1;
-CREATE VIEW unknowable AS SELECT * FROM steady UNION SELECT * FROM rights;
+CREATE VIEW later_branch AS SELECT * FROM steady UNION SELECT * FROM rights;
 ALTER TABLE lefts ADD COLUMN y integer;
 ALTER TABLE rights ADD COLUMN y integer;
 INSERT INTO lefts VALUES (1, -9), (2, 9);
@@ -74,6 +74,7 @@ SELECT * FROM grouped UNION ALL SELECT * FROM self_grouped ORDER BY x;
 SELECT * FROM greatest a JOIN greatest b USING (x, down);
 > x | down
 > 2 | -2
--- Nothing tells which column of a later branch is the new one, if neither has the view's name for it.
-SELECT * FROM unknowable;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views.unknowable': line 4:1: UNION query has different number of fields: 1, 2
+SELECT * FROM later_branch ORDER BY x;
+> x
+> 2
+> 3

@@ -147,7 +147,9 @@ public final class ArchiveWriter implements AutoCloseable {
             dates.removeAll(expired);
             FileSet needed = archive.filesOf(dates);
             for (Archive.Dated kept : dates) {
-                if (!archive.mayHaveBrokenOff(kept)) { archive.checkIndex(kept); }
+                if (!archive.mayHaveBrokenOff(kept)) {
+                    archive.checkIndex(kept);
+                }
             }
             // What only a damaged list named is left for the next backup to delete.
             FileSet released = archive.filesOf(expired, _ -> {});

@@ -1,6 +1,5 @@
 package dev.weft.sql.io.backup;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A target with three backups, each of one record with a file of its own. */
 final class DamagedBackupsTest {
@@ -109,7 +109,11 @@ final class DamagedBackupsTest {
         Files.move(item(day, "files"), itemOfFormatThree(day, "files"));
         Files.move(item(day, "json"), dir.resolve("aside"));
 
-        assertThat(backups().list().lines()).hasSize(3).element(day - 1).asString().contains("is missing");
+        assertThat(backups().list().lines())
+                .hasSize(3)
+                .element(day - 1)
+                .asString()
+                .contains("is missing");
         assertThatThrownBy(() -> restore(day == 3 ? "" : "2020-01-0" + day)).hasMessageContaining("is missing");
         changeAndBackUp(4);
 

@@ -1,38 +1,86 @@
 package dev.weft.sql.trino.mend;
 
-import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
-import static java.util.stream.Collectors.joining;
+import static java.util.Locale.ENGLISH;
 
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.metadata.ViewColumn;
-import io.trino.spi.TrinoException;
+import io.trino.metadata.ViewDefinition;
 import io.trino.sql.analyzer.Field;
-import io.trino.sql.parser.SqlParser;
-import io.trino.sql.tree.AllColumns;
-import io.trino.sql.tree.Identifier;
+import io.trino.sql.analyzer.RelationType;
+import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
-import io.trino.sql.tree.QuerySpecification;
+import io.trino.sql.tree.Table;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
-/** A view's text keeps its stars, though tables gain columns, and so do the system's tables and functions with each release. */
+/**
+ * A view's text keeps its stars, though tables gain columns, and so do the system's tables and functions with each release. So a view's
+ * query is shown only the columns that its sources had when it was created.
+ */
 public final class ViewMends {
-    private static final ScopedValue<List<ViewColumn>> STORED_COLUMNS = ScopedValue.newInstance();
-    private static final ScopedValue<OutputStars> STARS = ScopedValue.newInstance();
-
-    private interface ViewAnalysis {
-        Object scopeOf(String sql) throws Throwable;
+    private record Stored(String text, List<ViewColumn> columns) {
+        ViewSources sourcesOf(Query query) {
+            return NotedSources.read(text, query)
+                    .orElseGet(() -> new DeducedSources(
+                            query,
+                            columns.stream()
+                                    .map(column -> column.name().toLowerCase(ENGLISH))
+                                    .toList()));
+        }
     }
+
+    private static final ScopedValue<NotedSources> CREATED = ScopedValue.newInstance();
+    private static final ScopedValue<Stored> STORED = ScopedValue.newInstance();
+    private static final ScopedValue<ViewSources> SOURCES = ScopedValue.newInstance();
+    private static final PrivateField<Optional<String>> NAME = PrivateField.of(Field.class, "name");
+    private static final PrivateField<Boolean> HIDDEN = PrivateField.of(Field.class, "hidden");
 
     private ViewMends() {}
 
-    @Fault(
-            is = "A view of `SELECT *` fails once its table has gained a column",
-            cure = "It gives the columns that it was created with, if those tell what its stars stood for",
-            test = "views")
+    /** Runs the creation of a view of this query. */
+    static Object notingSources(Query query, ScopedValue.CallableOp<Object, Throwable> creation) throws Throwable {
+        var sources = new NotedSources(query);
+        return ScopedValue.where(CREATED, sources).where(SOURCES, sources::note).call(creation);
+    }
+
+    @Fault.SameAs("ViewMends.hideNewColumns")
+    @Mend("metadata/MetadataManager.createView")
+    public static void storeNote(
+            MethodHandle original,
+            Object metadata,
+            Object session,
+            Object name,
+            ViewDefinition view,
+            Object properties,
+            boolean replace)
+            throws Throwable {
+        ViewDefinition noted = !CREATED.isBound()
+                ? view
+                : new ViewDefinition(
+                        CREATED.get().appendTo(view.getOriginalSql()),
+                        view.getCatalog(),
+                        view.getSchema(),
+                        view.getColumns(),
+                        view.getComment(),
+                        view.getRunAsIdentity(),
+                        view.getPath());
+        original.invoke(metadata, session, name, noted, properties, replace);
+    }
+
+    /** This is the text in {@code information_schema}. The note names columns that a reader of the view may have no right to see. */
+    @Fault.SameAs("ViewMends.hideNewColumns")
+    @Mend("metadata/ViewInfo.getOriginalSql")
+    public static String listWithoutNote(MethodHandle original, Object view) throws Throwable {
+        return NotedSources.withoutNote((String) original.invoke(view));
+    }
+
+    @Fault.SameAs("ViewMends.hideNewColumns")
     @Mend("sql/analyzer/StatementAnalyzer$Visitor.createScopeForView")
-    public static Object keepStoredColumns(
+    public static Object openView(
             MethodHandle original,
             Object analyzer,
             Object table,
@@ -47,13 +95,13 @@ public final class ViewMends {
             Object storage,
             boolean materialized)
             throws Throwable {
-        ViewAnalysis view = text -> ScopedValue.where(STORED_COLUMNS, columns)
+        return ScopedValue.where(STORED, new Stored(sql, columns))
                 .call(() -> original.invoke(
                         analyzer,
                         table,
                         name,
                         scope,
-                        text,
+                        sql,
                         catalog,
                         schema,
                         owner,
@@ -61,33 +109,11 @@ public final class ViewMends {
                         columns,
                         storage,
                         materialized));
-        try {
-            return view.scopeOf(sql);
-        } catch (TrinoException e) {
-            if (!e.getErrorCode().equals(VIEW_IS_STALE.toErrorCode())
-                    || !e.getRawMessage().contains("stored view column count")
-                    || Stars.couldChangeRows(new SqlParser().createStatement(sql))) {
-                throw e;
-            }
-            String names = columns.stream()
-                    .map(column -> new Identifier(column.name(), true).toString())
-                    .collect(joining(", "));
-            String narrowed = "SELECT %s FROM (%s\n)".formatted(names, sql);
-            try {
-                return view.scopeOf(narrowed);
-            } catch (TrinoException _) {
-                // It has lost a column, as the first failure says.
-                throw e;
-            }
-        }
     }
 
-    @Fault(
-            is = "So does one of `DISTINCT *`, or of a set operation",
-            cure = "The stars that lead to its result are found first",
-            test = "views")
+    @Fault.SameAs("ViewMends.hideNewColumns")
     @Mend("sql/analyzer/StatementAnalyzer$Visitor.analyzeView")
-    public static Object findOutputStars(
+    public static Object findSources(
             MethodHandle original,
             Object analyzer,
             Query query,
@@ -98,29 +124,44 @@ public final class ViewMends {
             Object path,
             Object table)
             throws Throwable {
-        return ScopedValue.where(STARS, OutputStars.of(query, STORED_COLUMNS.get()))
+        return ScopedValue.where(SOURCES, STORED.get().sourcesOf(query))
                 .call(() -> original.invoke(analyzer, query, name, catalog, schema, owner, path, table));
     }
 
     @Fault(
-            is = "A view's star takes in new columns, which changes the rows that are distinct",
-            cure = "Those stars leave the new columns out",
+            is = "A view fails, or gives other rows, once a table of its query has gained a column",
+            cure = "Its query does not see that column",
             test = "views")
-    @Mend("sql/analyzer/StatementAnalyzer$Visitor.analyzeAllColumnsFromTable")
-    public static void narrowOutputStar(
-            MethodHandle original,
-            Object analyzer,
-            List<Field> fields,
-            AllColumns star,
-            QuerySpecification select,
-            Object scope,
-            Object outputs,
-            Object selected,
-            Object relation,
-            boolean local)
-            throws Throwable {
-        List<Field> meant = STARS.isBound() ? STARS.get().narrow(star, select, fields) : fields;
-        original.invoke(
-                analyzer, meant.isEmpty() ? fields : meant, star, select, scope, outputs, selected, relation, local);
+    @Mend("sql/analyzer/StatementAnalyzer$Visitor.createAndAssignScope")
+    public static Object hideNewColumns(
+            MethodHandle original, Object analyzer, Node node, Object outer, RelationType columns) throws Throwable {
+        boolean isSource = SOURCES.isBound() && ViewSources.nameOf(node).isPresent();
+        return original.invoke(analyzer, node, outer, isSource ? asItWas(node, columns) : columns);
+    }
+
+    private static RelationType asItWas(Node source, RelationType columns) {
+        Set<String> former = Set.copyOf(SOURCES.get()
+                .formerColumns(
+                        source,
+                        columns.getVisibleFields().stream()
+                                .map(ViewMends::nameOf)
+                                .toList()));
+        return former.isEmpty()
+                ? columns
+                : new RelationType(columns.getAllFields().stream()
+                        .map(field -> field.isHidden() || former.contains(nameOf(field)) ? field : hide(source, field))
+                        .toList());
+    }
+
+    /** A table's field is changed in place, since its column and its mask are found by its identity. A function's may also be its argument's. */
+    private static Field hide(Node source, Field field) {
+        Field hidden = source instanceof Table ? field : Field.newUnqualified(Optional.empty(), field.getType());
+        NAME.set(hidden, Optional.empty());
+        HIDDEN.set(hidden, true);
+        return hidden;
+    }
+
+    private static String nameOf(Field field) {
+        return field.getName().orElse("").toLowerCase(ENGLISH);
     }
 }

@@ -1,0 +1,23 @@
+package dev.weft.sql.trino.mend;
+
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.QualifiedName;
+import io.trino.sql.tree.Table;
+import io.trino.sql.tree.TableFunctionInvocation;
+import java.util.List;
+import java.util.Optional;
+
+/** Knows what columns the tables, views and table functions in a view's query had when the view was created. */
+interface ViewSources {
+    /** Those of a source's present columns that it had then. In doubt those are all. */
+    List<String> formerColumns(Node source, List<String> present);
+
+    /** Only a source has such a name. */
+    static Optional<QualifiedName> nameOf(Node node) {
+        return switch (node) {
+            case Table table -> Optional.of(table.getName());
+            case TableFunctionInvocation call -> Optional.of(call.getName());
+            default -> Optional.empty();
+        };
+    }
+}
