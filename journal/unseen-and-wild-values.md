@@ -58,7 +58,7 @@ largest amount ever seen as an average one.
 Our first limits did harm, which a second look found. With ten rows as the least to learn from, a flag in eight rows that decided the label was dropped. With up to
 nine wild labels, six honest large orders were skipped. And a value in half the rows was taken for a code. The limits are now five rows, three labels and a quarter.
 A label that repeats exactly, as 999999 does, may still be wild in nine rows or one in a thousand. And only the numbers that differ from the mode can
-[show what is usual](bugs/amounts-among-zeros-were-taken-for-wild.md). Four or more different absurd labels cannot be told from honest ones, so they are trained on.
+[show what is usual](bugs/amounts-among-zeros-were-taken-for-wild.md). Four or more different absurd labels [must lie further out](bugs/several-absurd-labels-were-trained-on.md).
 
 ## Against scikit-learn
 

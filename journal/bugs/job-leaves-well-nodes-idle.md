@@ -2,7 +2,7 @@
 
 - **Area:** training
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** the benchmark of a long night
 - **Reproduction:** none
 - **Test:** `RebalancingTest.aSpareThatIsMeasuredFastEnoughToHelpIsTakenBack`
@@ -11,6 +11,6 @@
 
 **Cause.** Not proven, since speeds are not logged. A new reading below 0.6 of the nodes at work is thrown away, even if the planner would take the node at that speed, which the test shows. With two at work, the faster sets that mark. A node with a small share may also seem slow for that very reason.
 
-**What was tried.** Measuring all slow spares again was not enough. Believing every new reading is untried, and may let a laggard come and go.
+**Fix.** A spare's better reading is believed, and the planner decides. The mark of 0.6 holds only for a node that counts as a laggard, which would otherwise come and go. The night has not been run again, so only this cause is known to be gone.
 
-**Until it is fixed.** Name the number of `nodes` in `TRAIN`.
+**Cost.** None.

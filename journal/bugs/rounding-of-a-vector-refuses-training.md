@@ -2,7 +2,7 @@
 
 - **Area:** models
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of jobs
 - **Reproduction:** none
 - **Test:** `VerdictsTest.aDerivedVectorThatOnlyRoundsOtherwiseNeedsNoRefit`
@@ -11,4 +11,6 @@
 
 **Cause.** Numbers may round otherwise, but vectors are compared by checksum.
 
-**Until it is fixed.** `REFIT` the model.
+**Fix.** If the checksums of a vector or a map differ, `TypeChanges` compares each element or term as it does a number. One that decides the holdout's sides must still be exact. The hash of a number that does so now comes from `Retyping` itself.
+
+**Cost.** Two more scans for each such column, in the job that finds the new type.

@@ -6,11 +6,13 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.LostFileException;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.LostSource;
 import dev.weft.training.input.holdout.PredictionCheck;
 import dev.weft.training.job.publish.SharedContent;
 import dev.weft.training.job.publish.VersionGate;
@@ -115,12 +117,14 @@ public final class Redefinition implements AutoCloseable {
      *
      * @param refitted gives any of the model's definitions the new query and encoding
      * @param validator finds the latest version's held-out rows, which the new one keeps. Tonight's may be corrupt
+     * @param drawsAgain whether those rows are to be drawn again, by the new definition, from the tables of the given recipe
      */
     public Outcome refit(
             Refit refit,
             UnaryOperator<Model> refitted,
             FrozenQuery source,
             Validator validator,
+            Predicate<TrainingRecipe> drawsAgain,
             UnaryOperator<Transaction.Builder> rider) {
         Version latest = latest();
         Model before = Versions.definedFor(snapshot(), seen, latest);
@@ -133,7 +137,9 @@ public final class Redefinition implements AutoCloseable {
         Version original = latest.measured(
                         latest.smoothedLoss(),
                         Optional.empty(),
-                        rowsKeptWith(latest, validator).map(rows -> new Version.HeldOut(rows, Optional.empty())))
+                        rowsDrawnAgain(latest, refitted.apply(before), validator, drawsAgain)
+                                .or(() -> rowsKeptWith(latest, validator))
+                                .map(rows -> new Version.HeldOut(rows, Optional.empty())))
                 .judged(Standing::afterRefit);
         return commit(
                 new Plan(
@@ -145,6 +151,19 @@ public final class Redefinition implements AutoCloseable {
                         next -> refit.keepsPredictions()
                                 && predictsAsLatest(next, source).orElse(false)),
                 rider);
+    }
+
+    private Optional<FileRef> rowsDrawnAgain(
+            Version version, Model next, Validator validator, Predicate<TrainingRecipe> wanted) {
+        try {
+            return Optional.of(Versions.recipeOf(snapshot(), seen, version))
+                    .filter(_ -> !version.standing().refitted()
+                            && next.options().validation().isPresent())
+                    .filter(wanted)
+                    .map(judged -> validator.heldOutRows(judged.withModel(next), Optional.empty(), lease()));
+        } catch (FeedException | EncodingException | LostSource | LostFileException _) {
+            return Optional.empty();
+        }
     }
 
     private Optional<FileRef> rowsKeptWith(Version version, Validator validator) {

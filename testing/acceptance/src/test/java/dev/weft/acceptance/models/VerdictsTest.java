@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -145,12 +144,24 @@ final class VerdictsTest {
                 "WITH (sample_weight = 'w') AS SELECT *, IF(y, 3, 1) AS w FROM nights",
                 "TRANSFORM (id, -x AS x, y)"
             })
-    @KnownBug(value = "rows-from-before-a-refit-withhold-sound-nights", failsWith = "kept with the published version")
     void aSoundNightFollowsARefitThatChangesWhatRowsMean(String refit) {
         train("holdout = 0.3", "id, x, y");
         sql.run("ALTER MODEL judged REFIT " + refit);
         sql.execute("ALTER MODEL judged PUBLISH");
         assertPublished("TRAIN MODEL judged FOR 300 ITERATIONS", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        NOT y | y
+        y     | NOT y""")
+    void aRefitThatAddsWeightsExcusesNoWrongLabels(String stored, String selected) {
+        train("holdout = 0.3", "id, x, y");
+        sql.execute("UPDATE nights SET y = " + stored);
+        sql.run(
+                "ALTER MODEL judged REFIT WITH (sample_weight = 'w') AS SELECT id, x, %s AS y, IF(y, 3, 1) AS w FROM nights"
+                        .formatted(selected));
+        assertThat(nextObjection()).contains("kept with the published version");
     }
 
     @Test
@@ -272,6 +283,7 @@ final class VerdictsTest {
         holdout = 0.3            | n / 4              | alters 'f', so that rows would change sides
         holdout = 0.3, id = 'id' | n / 4              | alters 'f';
         seed = 1                 | CAST(n AS varchar) | alters 'f';
+        seed = 1                 | ARRAY[r, n / 4]    | alters 'f';
         holdout = 0.3, id = 'id' | sqrt(r * r + r)    |
         holdout = 0.3            | n * 4              |""")
     void aTransformThatNewTypesAlterNeedsARefit(String options, String derived, String refusal) {
@@ -300,6 +312,19 @@ final class VerdictsTest {
         sql.run("ALTER MODEL judged REFIT");
         sql.run("TRAIN MODEL judged FOR 20 ITERATIONS");
         assertThat(row(sql, risks).values()).containsExactlyInAnyOrder(4L, 1L);
+    }
+
+    @Test
+    void soIsSuchATermAmongMoreThanASurveyCounts() {
+        train(
+                "holdout = 0.3, max_terms = 20",
+                "id % 20 AS id, transform(sequence(1, 60), n -> format('%d %d', id, n)) || format('town %d', id % 20) AS terms, x, y");
+        String risks = """
+        SELECT count(DISTINCT probabilities[2]) FROM TABLE(predict('judged', TABLE(
+        SELECT ARRAY[town] AS terms, 0e0 AS x FROM (VALUES %s) t(town))))""";
+        assertThat(sql.value(risks.formatted("'town 8', 'town 14', 'town 18', 'new'")))
+                .isEqualTo(1L);
+        assertThat(sql.value(risks.formatted("'town 7', 'town 13', 'new'"))).isEqualTo(3L);
     }
 
     @Test
@@ -337,9 +362,9 @@ final class VerdictsTest {
         return sql.value("SELECT published_version FROM system.models WHERE model = '%s'".formatted(model));
     }
 
-    @Test
-    @KnownBug(value = "rounding-of-a-vector-refuses-training", failsWith = "alters 'f'")
-    void aDerivedVectorThatOnlyRoundsOtherwiseNeedsNoRefit() {
-        aTransformThatNewTypesAlterNeedsARefit("seed = 1", "ARRAY[r / 255 * 3]", null);
+    @ParameterizedTest
+    @ValueSource(strings = {"ARRAY[r / 255 * 3]", "MAP(ARRAY['a'], ARRAY[r / 255 * 3])"})
+    void aDerivedVectorThatOnlyRoundsOtherwiseNeedsNoRefit(String derived) {
+        aTransformThatNewTypesAlterNeedsARefit("seed = 1", derived, null);
     }
 }

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class EncodingFitter {
     /** Finds the common values of the columns that have too many values for a profile to count. */
     public interface CommonValues {
-        /** The most frequent values among the labelled rows, with their counts. Ties go to the smaller value. */
+        /** The most frequent values among the labelled rows whose ids are not held out, with their counts. Ties go to the smaller value. */
         Map<String, Long> of(SourceColumn column, int limit);
     }
 
@@ -119,15 +119,11 @@ public final class EncodingFitter {
         return new FeatureFitter(column(position), rows.summary(position), rows.rows(), options);
     }
 
-    /** A feature is fitted to the rows that are trained on, unless they lack it, or a query of all rows must find its common values. */
+    /** A feature is fitted to the rows that are trained on, unless they lack it. */
     private SourceProfile rowsToFit(int position) {
         boolean occurs = trained.summary(position).coverage().nulls() < trained.rows();
         boolean needsLength = column(position).kind() == SourceColumn.Kind.VECTOR;
-        return trained.rows() == 0
-                        || (needsLength && !occurs)
-                        || profile.summary(position).values().overflowed()
-                ? profile
-                : trained;
+        return trained.rows() == 0 || (needsLength && !occurs) ? profile : trained;
     }
 
     private Feature feature(int position) {
@@ -147,16 +143,19 @@ public final class EncodingFitter {
     }
 
     private Vocabulary vocabulary(int position, int limit) {
-        Map<String, Long> counts =
-                profile.summary(position).values().counts().orElseGet(() -> commonValues.of(column(position), limit));
         SourceProfile rows = rowsToFit(position);
-        Vocabulary known =
-                Vocabulary.of(rows.summary(position).values().counts().orElse(counts), rows.rows(), limit);
-        knownCounts.put(
-                position,
-                known.values().stream()
-                        .mapToLong(value -> counts.getOrDefault(value, 0L))
-                        .sum());
+        ValueCounts fitted = rows.summary(position).values();
+        Map<String, Long> counts = fitted.counts().orElseGet(() -> commonValues.of(column(position), limit));
+        Vocabulary known = Vocabulary.of(counts, rows.rows(), limit);
+
+        // Where the held-out rows' values were not counted, as many of them are taken to be known.
+        ValueCounts all = profile.summary(position).values();
+        Map<String, Long> counted = all.counts().orElse(counts);
+        double scale = all.overflowed() ? (double) all.total() / Math.max(1, fitted.total()) : 1;
+        long uses = known.values().stream()
+                .mapToLong(value -> counted.getOrDefault(value, 0L))
+                .sum();
+        knownCounts.put(position, Math.round(scale * uses));
         return known;
     }
 

@@ -62,12 +62,12 @@ record TameNumbers(NumberSummary all, int below, int above) {
             return true;
         }
         double gap = tail.value(values - 1) - tail.value(values);
-        // Several different large labels may well be honest. One that repeats exactly is more likely a code.
-        long few = caution == LABEL_CAUTION && values > 1
-                ? Math.max(FEW_LABELS, all.count() / 100_000)
-                : Math.max(FEW, all.count() / 1000);
+        // Several different large labels may well be honest, so the caution counts twice. One that repeats exactly is
+        // more likely a code.
         long wild = tail.countAbove(values);
-        boolean areStrays = gap > caution * tameGap(tail, values)
+        boolean several = values > 1 && wild > Math.max(FEW_LABELS, all.count() / 100_000);
+        long few = Math.max(FEW, all.count() / 1000);
+        boolean areStrays = gap > (several ? caution * caution : caution) * tameGap(tail, values)
                 && wild <= Math.min(few, all.count() / 20)
                 && wild * VARYING_FOR_A_STRAY <= varying();
         return areStrays

@@ -2,6 +2,7 @@ package dev.weft.training.input.scan;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.Lease;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.source.FrozenQuery;
@@ -39,5 +40,6 @@ public interface SourceEngine {
     Map<String, Long> scan(FrozenQuery source, SourceScan scan);
 
     /** The most frequent values of a category, or terms of a bag, among labelled rows. Ties go to the smaller. */
-    Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit);
+    Map<String, Long> commonValues(
+            FrozenQuery source, ColumnRoles roles, Optional<Holdout> holdout, SourceColumn column, int limit);
 }

@@ -107,7 +107,7 @@ public final class ClusterFeeds implements Feeds {
             Encoding encoding = new EncodingFitter(
                             profile,
                             options,
-                            (column, limit) -> sourceEngine.commonValues(source, roles, column, limit))
+                            (column, limit) -> sourceEngine.commonValues(source, roles, holdout, column, limit))
                     .encoding(sourceEngine.storedRows(source));
             return new Fitted(encoding, Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
         });

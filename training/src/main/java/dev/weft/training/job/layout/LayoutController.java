@@ -140,12 +140,13 @@ public final class LayoutController {
         Set<String> atWork = attemptLayout.assignment().workers().stream()
                 .map(NodeProcessId::id)
                 .collect(toSet());
-        Set<String> due = new HashSet<>(laggardsDue(attemptLayout, trusted, speedsFor(attemptLayout.model), now));
+        List<String> laggards = laggardsDue(attemptLayout, trusted, speedsFor(attemptLayout.model), now);
+        Set<String> due = new HashSet<>(laggards);
         trusted.stream()
                 .map(NodeProcessId::id)
                 .filter(node -> !atWork.contains(node) && evictionBudget.isDue(node, now))
                 .forEach(due::add);
-        speeds.measureAgain(due, atWork);
+        speeds.measureAgain(due, laggards, atWork);
     }
 
     private Optional<NodeAssignment> successor(AttemptLayout attemptLayout, List<NodeProcessId> offered) {

@@ -84,16 +84,19 @@ final class NodeSpeeds {
     }
 
     /**
-     * Measures again those of some nodes that count as slower than the ones at work. Those that have recovered get a new
-     * reading. The old readings of nodes that are left out set no standard, since they may be most of all there are.
+     * Measures again those of some nodes that count as slower than the ones at work. A better reading is believed, but a laggard's
+     * only if it has recovered. The old readings of nodes that are left out set no standard, since they may be most of all there are.
      */
-    void measureAgain(Collection<String> nodes, Collection<String> atWork) {
+    void measureAgain(Collection<String> nodes, Collection<String> laggards, Collection<String> atWork) {
         Map<String, Double> readings = byNode;
         double typical = median(readings);
         double usual = median(Maps.toMap(atWork, node -> readings.getOrDefault(node, typical)));
-        Map<String, Double> recovered = Maps.filterValues(
+        Map<String, Double> recovered = Maps.filterEntries(
                 measure(node -> nodes.contains(node) && readings.getOrDefault(node, typical) < usual),
-                flops -> flops >= RECOVERED * usual);
+                read -> read.getValue()
+                        >= (laggards.contains(read.getKey())
+                                ? RECOVERED * usual
+                                : readings.getOrDefault(read.getKey(), typical)));
         learn(Maps.transformValues(recovered, flops -> Math.min(usual, flops)));
     }
 

@@ -64,6 +64,15 @@ final class ScalingFitterTest {
     }
 
     @Test
+    void severalDifferentAbsurdLabelsAreWild() {
+        for (int absurd : new int[] {4, 10}) {
+            Scaling label = DOUBLES.ofLabel(summary(ROWS, row -> row < absurd ? 1e9 * (row + 1) : row % 101));
+            assertThat(label.covers(1e9)).isFalse();
+            assertThat(label.scale()).isCloseTo(29.1, within(0.2));
+        }
+    }
+
+    @Test
     void aHeavyTailIsHardlyEverTakenForWild() {
         long cut = IntStream.range(0, 100)
                 .filter(seed -> {

@@ -2,6 +2,7 @@ package dev.weft.training.input.spool;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
@@ -100,7 +101,8 @@ final class NumberTable implements SourceEngine {
     }
 
     @Override
-    public Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit) {
+    public Map<String, Long> commonValues(
+            FrozenQuery source, ColumnRoles roles, Optional<Holdout> holdout, SourceColumn column, int limit) {
         throw new UnsupportedOperationException();
     }
 

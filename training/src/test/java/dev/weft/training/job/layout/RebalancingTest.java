@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.executor.WorkCounters;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.language.ExtraInputs;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
@@ -119,7 +118,7 @@ final class RebalancingTest {
         String atWork = nodes.getFirst().self().id();
         speeds.learn(Map.of(id, FLOPS / 10, atWork, FLOPS / 1.5));
         assertThat(speeds.of(0, OperandKind.INTEGERS)).containsEntry(id, FLOPS / 10);
-        speeds.measureAgain(List.of(id), List.of(atWork));
+        speeds.measureAgain(List.of(id), List.of(id), List.of(atWork));
         assertThat(speeds.of(0, OperandKind.INTEGERS)).containsEntry(id, FLOPS / 2);
     }
 
@@ -320,7 +319,6 @@ final class RebalancingTest {
     }
 
     @Test
-    @KnownBug(value = "job-leaves-well-nodes-idle", failsWith = "advice to take the spare in")
     void aSpareThatIsMeasuredFastEnoughToHelpIsTakenBack() {
         assertThat(adviceOnceASlowSpareReads(0.58 * FLOPS))
                 .as("advice to take the spare in")
@@ -351,7 +349,7 @@ final class RebalancingTest {
         List<String> ids = nodes.stream().map(node -> node.self().id()).toList();
         speeds.learn(Map.of(ids.get(0), FLOPS, ids.get(1), FLOPS / 5, ids.get(2), FLOPS / 5));
 
-        speeds.measureAgain(ids.subList(1, NODES), ids.subList(0, 1));
+        speeds.measureAgain(ids.subList(1, NODES), ids.subList(1, NODES), ids.subList(0, 1));
 
         assertThat(speeds.of(0, OperandKind.FLOATS).values()).hasSize(NODES).containsOnly(FLOPS);
     }

@@ -1,6 +1,7 @@
 package dev.weft.sql.models.input;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.models.input.cells.SideFunctions;
 import dev.weft.sql.models.input.exact.DoubleAggregates;
 import dev.weft.sql.models.input.exact.IntervalAggregates;
 import dev.weft.sql.models.input.exact.RealAggregates;
@@ -71,6 +72,7 @@ public final class FeedExtension implements Extension {
                         RealAggregates.class,
                         IntervalAggregates.class,
                         SpreadAggregates.class,
+                        SideFunctions.class,
                         TwinFunctions.class,
                         TwinFunctions.Bits.class,
                         TwinFunctions.Identity.class);

@@ -4,6 +4,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.scan.SourceEngine;
@@ -83,7 +84,8 @@ final class SourceDatabase implements SourceEngine {
     }
 
     @Override
-    public Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit) {
-        return vocabulary.commonValues(source, roles, column, limit);
+    public Map<String, Long> commonValues(
+            FrozenQuery source, ColumnRoles roles, Optional<Holdout> holdout, SourceColumn column, int limit) {
+        return vocabulary.commonValues(source, roles, holdout, column, limit);
     }
 }

@@ -2,11 +2,14 @@ package dev.weft.sql.models.input;
 
 import static dev.weft.sql.models.input.SourceStatements.quoted;
 
+import dev.weft.sql.models.input.cells.SideFunctions;
 import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.source.FrozenQuery;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Finds the common values of a source's categories, and the common terms of its bags. */
@@ -19,7 +22,8 @@ final class SourceVocabulary {
         this.queries = queries;
     }
 
-    Map<String, Long> commonValues(FrozenQuery source, ColumnRoles roles, SourceColumn column, int limit) {
+    Map<String, Long> commonValues(
+            FrozenQuery source, ColumnRoles roles, Optional<Holdout> holdout, SourceColumn column, int limit) {
         String rows = SealedSourceFunction.around(
                 source.query().sql(),
                 roles.columns().stream().map(SourceColumn::name).toList());
@@ -32,6 +36,9 @@ final class SourceVocabulary {
                 ? "rtrim(CAST(bag.term AS varchar))"
                 : "CAST(bag.term AS varchar)";
         String labelled = roles.label() < 0 ? "true" : isKnown(roles.columns().get(roles.label()));
+        String trained = holdout.filter(_ -> roles.id() >= 0)
+                .map(split -> isTrainedOn(roles.columns().get(roles.id()), split))
+                .orElse("true");
         // Values beyond the limit on characters come back as NULL, so that they never reach this node's heap.
         Map<String, Long> counts =
                 counts(source, """
@@ -39,14 +46,20 @@ final class SourceVocabulary {
                 SELECT %s AS term, count(*) AS uses FROM (
                 %s
                 ) AS source CROSS JOIN UNNEST(%s) AS bag(term)
-                WHERE bag.term IS NOT NULL AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d)
-                """.formatted(VOCABULARY_CHARACTERS_MAX, text, rows, terms, labelled, limit));
+                WHERE bag.term IS NOT NULL AND %s AND %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT %d)
+                """.formatted(VOCABULARY_CHARACTERS_MAX, text, rows, terms, labelled, trained, limit));
         if (counts.containsKey(null)) {
             throw new EncodingException(
                     "The common values of column '%s' have over %d characters in all; name it in embed, or leave it out"
                             .formatted(column.name(), VOCABULARY_CHARACTERS_MAX));
         }
         return counts;
+    }
+
+    private static String isTrainedOn(SourceColumn id, Holdout holdout) {
+        String value = "source." + quoted(id.name());
+        String hash = SideFunctions.hashSql(value, id.name(), holdout.types().getOrDefault(id.name(), id.type()));
+        return "(%s IS NULL OR NOT %s)".formatted(value, SideFunctions.isHeldOutSql(hash, holdout));
     }
 
     private static String isKnown(SourceColumn label) {

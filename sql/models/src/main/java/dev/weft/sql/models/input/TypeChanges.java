@@ -2,6 +2,8 @@ package dev.weft.sql.models.input;
 
 import static dev.weft.sql.models.input.SourceStatements.quoted;
 
+import com.google.common.collect.Streams;
+import dev.weft.sql.models.input.cells.SideFunctions;
 import dev.weft.store.LostFileException;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.FittedTypes;
@@ -29,6 +31,11 @@ import java.util.stream.Stream;
 final class TypeChanges {
     /** A number that decides no side may move by this share of its deviation, since another type rounds otherwise. */
     private static final double ROUNDING = 0.01;
+
+    private static final int ROUNDINGS_OF_A_CONSTANT = 4;
+
+    /** A map may have any number of terms, so they are compared in at most this many groups. */
+    private static final int GROUPS_OF_PARTS = 16_381;
 
     private final SourceQueries queries;
     private final TrainingRecipe last;
@@ -99,10 +106,12 @@ final class TypeChanges {
                 return Optional.of(List.of());
             }
             List<Object> was = summaries(old, read, column -> quoted(column.name()));
-            List<Object> now = summaries(next, read, Column::asHashed);
+            List<Object> now = summaries(next, read, Column::inOldType);
             return Optional.of(IntStream.range(0, read.size())
                     .filter(position -> !areAlike(was.get(position), now.get(position)))
-                    .mapToObj(position -> read.get(position).name())
+                    .mapToObj(read::get)
+                    .filter(column -> decides(column) || !hasLikeParts(column, old, next))
+                    .map(Column::name)
                     .toList());
         } catch (FeedException | LostSource | SuspectFailure _) {
             return Optional.empty();
@@ -139,16 +148,51 @@ final class TypeChanges {
 
     private List<Object> summaries(FrozenQuery rows, List<Column> columns, Function<Column, String> exactValue) {
         String summaries = columns.stream()
-                .map(column -> column.now.kind() == SourceColumn.Kind.NUMBER && !decides(column)
-                        ? "ARRAY[avg(%1$s) FILTER (WHERE is_finite(%1$s)), stddev_pop(%1$s) FILTER (WHERE is_finite(%1$s))]"
-                                .formatted("CAST(%s AS double)".formatted(quoted(column.name())))
-                        : "to_hex(checksum(%s))".formatted(exactValue.apply(column)))
+                .map(column -> column.now.kind() != SourceColumn.Kind.NUMBER
+                        ? checksum(exactValue.apply(column))
+                        : decides(column) ? checksum(column.asHashed()) : moments(quoted(column.name())))
                 .collect(Collectors.joining(", "));
         return queries.rows(
                         rows,
                         "SELECT %s FROM (\n%s\n)"
                                 .formatted(summaries, rows.query().sql()))
                 .getFirst();
+    }
+
+    /** Whether each amount in a column moves no more than a number may. It takes two more scans, so it is asked only if some have moved. */
+    private boolean hasLikeParts(Column column, FrozenQuery old, FrozenQuery next) {
+        return column.parts()
+                .filter(parts -> {
+                    List<Object> was = summariesOfParts(old, parts);
+                    List<Object> now = summariesOfParts(next, parts);
+                    return was.size() == now.size()
+                            && Streams.zip(was.stream(), now.stream(), TypeChanges::areAlike)
+                                    .allMatch(alike -> alike);
+                })
+                .isPresent();
+    }
+
+    private List<Object> summariesOfParts(FrozenQuery rows, String parts) {
+        String term = "CAST(part.term AS varchar)";
+        String sql =
+                "SELECT crc32(to_utf8(%s)) %% %d, %s, %s FROM (\n%s\n) AS source CROSS JOIN %s GROUP BY 1 ORDER BY 1"
+                        .formatted(
+                                term,
+                                GROUPS_OF_PARTS,
+                                checksum(term),
+                                moments("part.amount"),
+                                rows.query().sql(),
+                                parts);
+        return queries.rows(rows, sql).stream().flatMap(List::stream).toList();
+    }
+
+    private static String checksum(String value) {
+        return "to_hex(checksum(%s))".formatted(value);
+    }
+
+    private static String moments(String number) {
+        return "ARRAY[avg(%1$s) FILTER (WHERE is_finite(%1$s)), stddev_pop(%1$s) FILTER (WHERE is_finite(%1$s))]"
+                .formatted("CAST(%s AS double)".formatted(number));
     }
 
     private static boolean areAlike(Object was, Object now) {
@@ -158,7 +202,7 @@ final class TypeChanges {
                 && next.get(1) instanceof Double nextDeviation) {
             double mean = (Double) old.getFirst();
             return Math.abs((Double) next.getFirst() - mean) + Math.abs(nextDeviation - deviation)
-                    <= ROUNDING * deviation + Math.ulp((float) mean);
+                    <= ROUNDING * deviation + ROUNDINGS_OF_A_CONSTANT * Math.ulp((float) mean);
         }
         return Objects.equals(was, now);
     }
@@ -194,15 +238,18 @@ final class TypeChanges {
             return cast(inOldType(), now.type());
         }
 
-        /** Brings a value back to its old type, as {@link dev.weft.sql.models.input.cells.Retyping} does. */
+        /** The value of a number that decides a side, as the holdout hashes it. */
         String asHashed() {
-            if (!hasChanged() || now.kind() != SourceColumn.Kind.NUMBER || was.matches("real|double")) {
-                return inOldType();
+            return SideFunctions.hashSql(quoted(name()), name(), was);
+        }
+
+        /** The amounts in a vector or a map, each with its place or term. */
+        Optional<String> parts() {
+            if (now.kind() == SourceColumn.Kind.VECTOR) {
+                return Optional.of("UNNEST(source.%s) WITH ORDINALITY AS part(amount, term)".formatted(quoted(name())));
             }
-            return isText(was)
-                    ? "regexp_replace(CAST(%s AS varchar), '\\.?0*$')"
-                            .formatted(cast(quoted(name()), "decimal(38, 12)"))
-                    : "IF(%s = %s, %s)".formatted(inNewType(), quoted(name()), inOldType());
+            return Optional.of("UNNEST(source.%s) AS part(term, amount)".formatted(quoted(name())))
+                    .filter(_ -> was.startsWith("map") && now.type().startsWith("map"));
         }
 
         private String cast(String value, String type) {

@@ -139,12 +139,29 @@ record ChangingStatements(
             var recipe = new TrainingRecipe(0, next, source);
             Model.Inputs inputs =
                     sources.inputsAfter(change.snapshot(), seen, recipe).refittedFrom(seen.inputs());
+            boolean readsOtherwise = rederived
+                    .filter(columns -> readsSameLabelsOtherwise(old, encoding, columns))
+                    .isPresent();
             return result(
                     seen,
-                    change.refit(merged, model -> redefined.apply(model).withInputs(inputs), source, validator, rider),
+                    change.refit(
+                            merged,
+                            model -> redefined.apply(model).withInputs(inputs),
+                            source,
+                            validator,
+                            judged -> readsOtherwise
+                                    && new Derivations(sources.engine().queries(), judged.source())
+                                            .haveSameRows(judged.model().definition(), next.definition()),
+                            rider),
                     inputs,
                     changes);
         }
+    }
+
+    /** Whether rows that were drawn for the old encoding would mislead the next one, although their labels still hold. */
+    private static boolean readsSameLabelsOtherwise(Encoding old, Encoding next, Set<String> rederived) {
+        return old.target().filter(label -> !rederived.contains(label.column())).isPresent()
+                && (!rederived.isEmpty() || !old.sampleWeight().equals(next.sampleWeight()));
     }
 
     /** The columns that new types in the query, or an upgrade, give other values. No type may do so to an id. */

@@ -5,6 +5,7 @@ import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.SourceQuery;
 import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -19,7 +20,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Compares what two TRANSFORMs make of the same rows. */
+/** Compares what two definitions of a model make of the same tables. */
 record Derivations(InternalQueries queries, FrozenQuery tables) {
     /**
      * The columns of both that differ in some row of the new query, by their names in any case. That takes a scan. It is not known if the
@@ -45,6 +46,38 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
             }
             return Optional.empty();
         }
+    }
+
+    /** Whether the next query is known to give the old one's rows, with all of their columns and perhaps more. It may take a scan of each. */
+    boolean haveSameRows(ModelDefinition old, ModelDefinition next) {
+        if (old.source().equals(next.source())) {
+            return true;
+        }
+        if (tables.attached().isPresent()) {
+            return false;
+        }
+        try {
+            List<String> names =
+                    queries
+                            .describe(SourceStatements.of(
+                                    tables.running(old.source()), old.source().sql()))
+                            .columns()
+                            .stream()
+                            .map(ColumnMetadata::getName)
+                            .toList();
+            return checksum(old.source(), names).equals(checksum(next.source(), names));
+        } catch (TrinoException e) {
+            if (e.getErrorCode().equals(StandardErrorCode.USER_CANCELED.toErrorCode())) {
+                throw e;
+            }
+            // A refit is also the way out from tables that can no longer be read.
+            return false;
+        }
+    }
+
+    private List<List<Object>> checksum(SourceQuery query, List<String> columns) {
+        String sum = "to_hex(checksum(ROW(%s)))".formatted(SourceStatements.quoted(columns));
+        return queries.rows(SourceStatements.of(tables.running(query), select(sum, query.sql())));
     }
 
     private List<String> differing(String oldList, String newList, String query) {

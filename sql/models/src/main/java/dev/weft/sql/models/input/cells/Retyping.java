@@ -14,6 +14,7 @@ import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.ArrayBlockBuilder;
+import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.MapBlockBuilder;
 import io.trino.spi.type.ArrayType;
@@ -57,11 +58,25 @@ public final class Retyping {
             String name = input.names().get(position);
             Type now = input.types().get(position);
             String was = earlier.getOrDefault(name, now.getDisplayName());
-            if (!hashedLike(was).equals(hashedLike(now.getDisplayName())) && !was.equals("unknown")) {
-                Matcher parts = OF_PARTS.matcher(was);
-                changes.put(position, new Change(name, was, now, scalarNamed(parts.matches() ? parts.group(1) : was)));
-            }
+            int column = position;
+            changeOf(name, was, now).ifPresent(change -> changes.put(column, change));
         }
+    }
+
+    /** The hash that decides the side of a block's first value, in a column that had the named type when the holdout was split. */
+    static long sideHash(String column, String was, Type now, Block values) {
+        Cells cells = new BlockCells(now, values);
+        return changeOf(column, was, now).map(change -> change.hash(cells, 0)).orElseGet(() -> cells.hash(0));
+    }
+
+    private static Optional<Change> changeOf(String column, String was, Type now) {
+        if (was.equals(now.getDisplayName())
+                || was.equals("unknown")
+                || hashedLike(was).equals(hashedLike(now.getDisplayName()))) {
+            return Optional.empty();
+        }
+        Matcher parts = OF_PARTS.matcher(was);
+        return Optional.of(new Change(column, was, now, scalarNamed(parts.matches() ? parts.group(1) : was)));
     }
 
     /** The same rows, with the hashes that decide their sides. */
