@@ -103,3 +103,19 @@ The rule is now that a cost in speed or availability is no reason to leave a los
 | A recovery from a catalog older than the kept files | Nobody knows which old copies exist, so only keeping every file for ever would do, and disks are finite. What is missing had been dropped or replaced by a confirmed change, reads of it fail, and [the operator is asked first](bugs/recovery-from-an-old-disk-names-deleted-files.md). A draining node hands over the copies that it finds (`StoreNodeTest`), and one that has left keeps its own for a day |
 
 Nobody else has checked this table yet.
+
+A gateway that is refused for a missing mount votes while it catches up, as any empty one does, and no longer. Its own disk then counts as an old one (`RefusedGatewayTest`).
+
+## The fourth reading
+
+These are arguments for someone else to check. Nothing here is built.
+
+**A jury of three** keeps the premises beside the only gateway and three workers, so that case has a fix. It would stop the catalog when two of the three are down.
+
+**Larger quorums.** Serving lets a quorum of *n* seats miss one. Two such quorums share *n* - 2 seats, so they outlast *n* - 3 resumed witnesses, and no rule outlasts more. That is none of three, and two of five. Four of five would thus be a fix, which stops the catalog when a gateway and two witnesses are down, as in one rack.
+
+**Gateways that start together.** Take three gateways and workers V and W. In one run W is down, a change is confirmed, all stop, the gateways are put back, and they start with W. In the other, all stop when the copies were made, and the same nodes start. The runs are the same to those nodes.
+A start that tolerates one dead worker serves in both, and so loses the change. P94 demands a start with no worker, where the same pair of runs needs no worker to have been down. So P94 and the defence against old disks under all gateways exclude each other.
+
+**A restart among gateways alone.** A and B must commit when C is cut off, by *serving*, and C hears nothing of it. So a B that was put back beside that C is the same as a sound B beside a C that was cut off while nothing happened. No fix covers that run.
+C could vouch for B only if A and B had been unable to commit without C. Then, if C dies just as A returns, two sound gateways stop, against *serving*. A promise that lapses after some seconds escapes this, but rests on the clocks' rates, and covers only a restart that is quicker.
