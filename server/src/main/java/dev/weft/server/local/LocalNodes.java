@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /** Starts and stops the processes of a local cluster. */
 public final class LocalNodes {
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
+    private static final Duration SILENCE_LIMIT = Duration.ofSeconds(20);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
     private static final Duration PORT_LIMIT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -91,8 +92,13 @@ public final class LocalNodes {
         List<Integer> awaited = new ArrayList<>(nodes);
         List<Integer> served = new ArrayList<>(
                 nodes.stream().filter(index -> process(index).hasServed()).toList());
+        Instant explainAt = Instant.now().plus(SILENCE_LIMIT);
         while (!gateways.isEmpty()) {
             checkStillRunning(nodes);
+            if (Instant.now().isAfter(explainAt)) {
+                explainAt = Instant.MAX;
+                whyStillStarting(gateways).ifPresent(System.err::println);
+            }
             if (Instant.now().isAfter(deadline)) {
                 throw new CommandException("the nodes do not serve SQL after %d minutes; see %s/node-*/logs"
                         .formatted(START_LIMIT.toMinutes(), dir));
@@ -112,6 +118,20 @@ public final class LocalNodes {
                 }
             }
         }
+    }
+
+    /** Names the stopped nodes, if there are any and one of these gateways has not begun to serve. */
+    Optional<String> whyStillStarting(Set<Integer> gateways) {
+        String stopped = all().stream()
+                .map(this::process)
+                .filter(node -> node.running().isEmpty())
+                .map(NodeProcess::name)
+                .collect(joining(", "));
+        return stopped.isEmpty() || gateways.stream().map(this::process).allMatch(NodeProcess::hasServed)
+                ? Optional.empty()
+                : Optional.of(
+                        "weft: still waiting. Gateways that were all stopped wait for each other and for half of the workers, which can tell an old disk. These are not running: "
+                                + stopped);
     }
 
     /** Asks the nodes to end, kills those that linger, and says how many were running. */
