@@ -9,7 +9,6 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The only gateway goes on leading while its jury is absent, but answers nothing. */
 final class AbsentJuryGatewayTest {
     @Test
-    @KnownBug(value = "writes-queue-to-fail-without-the-jury", failsWith = "queued writes give up")
     void aLongAbsenceOfMostJurorsCountsAsAnOutage(@TempDir Path root) {
         try (var cluster = new TestCluster(root, 1, 5)) {
             Catalog catalog = cluster.catalog(0);

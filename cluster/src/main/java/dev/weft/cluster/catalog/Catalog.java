@@ -128,7 +128,7 @@ public interface Catalog {
     boolean isLeader();
 
     /**
-     * Whether this gateway has known no leader for so long that writes wait no more. Each waits on one of the engine's few
+     * Whether this gateway has lacked a leader or its witnesses for so long that writes wait no more. Each waits on one of the engine's few
      * threads, so their waits would add up.
      */
     default boolean isInLongOutage() {

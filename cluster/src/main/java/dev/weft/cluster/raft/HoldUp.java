@@ -26,6 +26,7 @@ final class HoldUp {
     private Optional<String> reason = Optional.empty();
     private Deadline lapses = Deadline.after(Duration.ZERO);
     private boolean awaitsTestimony;
+    private long beganNanos;
 
     void bySilenceOf(Collection<Seat> witnesses, Collection<Address> absent) {
         note("the gateway at %s is absent, and so are the workers at %s, which witness the commits meanwhile"
@@ -67,6 +68,7 @@ final class HoldUp {
     private synchronized void note(String why) {
         if (reason().isEmpty()) {
             waitLogger = new WaitLogger();
+            beganNanos = System.nanoTime();
         }
         reason = Optional.of(why);
         awaitsTestimony = false;
@@ -88,6 +90,11 @@ final class HoldUp {
     /** Continues a sentence after "because". */
     synchronized Optional<String> reason() {
         return reason.filter(_ -> !lapses.passed());
+    }
+
+    /** For how long there has been a reason without a break. */
+    synchronized Duration length() {
+        return reason().isPresent() ? Duration.ofNanos(System.nanoTime() - beganNanos) : Duration.ZERO;
     }
 
     /** The error for a client, if there is a reason. */

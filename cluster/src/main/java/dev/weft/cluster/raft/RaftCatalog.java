@@ -343,7 +343,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public boolean isInLongOutage() {
-        return supervisor.timeWithoutLeader().compareTo(LONG_OUTAGE) > 0;
+        return supervisor.lengthOfOutage().compareTo(LONG_OUTAGE) > 0;
     }
 
     @Override

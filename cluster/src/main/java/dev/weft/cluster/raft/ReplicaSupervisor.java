@@ -122,7 +122,11 @@ final class ReplicaSupervisor implements AutoCloseable {
         return running().flatMap(now -> now.replica.leader());
     }
 
-    Duration timeWithoutLeader() {
+    /** For how long this gateway has known no leader, or has led without the witnesses that it needs. */
+    Duration lengthOfOutage() {
+        if (leads()) {
+            return running().map(now -> now.replica.holdUp().length()).orElse(Duration.ZERO);
+        }
         return leader().isPresent() ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - leaderKnownNanos);
     }
 

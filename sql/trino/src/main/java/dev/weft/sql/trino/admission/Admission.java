@@ -11,6 +11,7 @@ import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.FairQueue;
@@ -102,6 +103,7 @@ public final class Admission {
     private final Multiset<String> bytesByUser = HashMultiset.create();
     private final LongAdder refusals = new LongAdder();
     private final Membership membership;
+    private final Catalog catalog;
     private final BackgroundLoop sweeper;
     private final int cores;
     private int leaderlessRounds;
@@ -110,6 +112,7 @@ public final class Admission {
     @Inject
     Admission(ClusterNode node, Provider<StatementMemory> memory, Pace pace) {
         this.membership = node.membership();
+        this.catalog = node.catalog();
         this.cores = node.self().cores();
         this.pace = pace;
         this.memory = memory;
@@ -393,6 +396,10 @@ public final class Admission {
 
     void sweep() {
         leaderlessRounds = membership.leader().isPresent() ? 0 : Math.min(leaderlessRounds + 1, OUTAGE_ROUNDS);
+        if (catalog.isInLongOutage()) {
+            // A leader whose witnesses are absent is as good as none.
+            leaderlessRounds = OUTAGE_ROUNDS;
+        }
         if (rounds++ % ROUNDS_A_SECOND == 0) {
             fitLanesToCluster();
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.testkit.MemoryCluster;
@@ -31,9 +32,13 @@ final class AdmissionTest {
     private final Membership membership = Reflection.newProxy(
             Membership.class,
             (_, method, _) -> method.getName().equals("alive") ? Collections.nCopies(nodes, self) : leader);
+    private volatile boolean inLongOutage;
     private final Admission admission = new Admission(
-            Reflection.newProxy(
-                    ClusterNode.class, (_, method, _) -> method.getName().equals("self") ? self : membership),
+            Reflection.newProxy(ClusterNode.class, (_, method, _) -> switch (method.getName()) {
+                case "self" -> self;
+                case "catalog" -> Reflection.newProxy(Catalog.class, (_, _, _) -> inLongOutage);
+                default -> membership;
+            }),
             () -> null,
             new Pace(() -> 0));
     private final List<QueryId> listings =
@@ -64,6 +69,14 @@ final class AdmissionTest {
                 .hasMessageContaining("The catalog is unavailable");
         // One that has its slot goes on, since it may need no catalog.
         admission.throwVerdict(listings.getFirst());
+    }
+
+    @Test
+    void statementsDoNotWaitForALeaderWhoseWitnessesAreLongAbsent() {
+        List<CompletableFuture<?>> turns = listings.stream().map(this::submit).toList();
+        inLongOutage = true;
+        sweep(Admission.OUTAGE_ROUNDS);
+        assertThat(turns).allMatch(CompletableFuture::isDone);
     }
 
     @Test
