@@ -35,6 +35,19 @@ When the median itself was wrong, dates are out of order, and they cannot say wh
 A version whose end is still in the future is known to be misdated. If that leaves no version for a moment, or several, the read is refused. "The newest wins" would have let one write under a slow clock stand for all earlier versions.
 A version that is dated before an earlier one may have been committed at any time since, so it counts only as far back as its age reaches.
 
+## Steps back
+
+A quiet table's dates stay in order through a step back, so the step needs a record of its own.
+
+| Option | Why not |
+|---|---|
+| Refuse all moments that a step repeats | After a clock that was a day ahead, new commits could not be read by time for a day |
+| Keep the last time in the leader's memory | A restart is the likeliest moment for a clock to change |
+| **Note the moments that were read, and record a step with the first change that it misdates** | Chosen: `ReadMoments`, `CommitDater` and `SetBack` |
+
+A moment that was read is in doubt at once. The others that a step repeats are in doubt once the time before the step has come again, since until then the clock may have been put right.
+If no leader saw the step, a moment that nobody had read goes by the dates, and keeps that answer. `ClockSimulationTest` simulates clocks that start wrong and jump, and leaders that change.
+
 ## What is left
 
 Two gateways that disagree, and have never heard a third, go by the leader's clock. A lone gateway's dates are as wrong as its clock. `now()` is the clock of the statement's gateway, and a model's `committed_at` that of the gateway that commits. Jobs' time limits, their schedules and `now()` in their sources go by the median.

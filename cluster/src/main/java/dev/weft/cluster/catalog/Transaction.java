@@ -105,6 +105,12 @@ public record Transaction(
         return new Transaction(requestId, baseRevision, all, puts, deletes, sweeps);
     }
 
+    Transaction putting(Put put) {
+        List<Put> all = new ArrayList<>(puts);
+        all.add(put);
+        return new Transaction(requestId, baseRevision, conditions, all, deletes, sweeps);
+    }
+
     public boolean writesNothing() {
         return puts.isEmpty() && deletes.isEmpty() && sweeps.isEmpty();
     }

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.CommitDate;
+import dev.weft.cluster.catalog.CommitDater;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,17 +16,17 @@ import java.util.concurrent.TimeoutException;
 final class DatedChanges {
     private record Change(Instant date, CompletableFuture<?> decided) {}
 
-    private final InstantSource clock;
+    private final CommitDater dater;
     private final Set<Change> undecided = ConcurrentHashMap.newKeySet();
 
-    DatedChanges(InstantSource clock) {
-        this.clock = clock;
+    DatedChanges(CommitDater dater) {
+        this.dater = dater;
     }
 
     /** @param decided is to be completed once the transaction is applied, or this gateway has given it up */
     byte[] date(String id, byte[] transaction, CompletableFuture<?> decided) {
         var date = new CommitDate(id);
-        return date.isWantedIn(transaction) ? date.fillIn(transaction, begin(decided)) : transaction;
+        return date.isWantedIn(transaction) ? begin(decided).putOn(date, transaction) : transaction;
     }
 
     /** Returns a time at or after which all later transactions are dated, once those dated up to the moment are decided. */
@@ -44,14 +44,15 @@ final class DatedChanges {
         return now;
     }
 
-    private synchronized Instant begin(CompletableFuture<?> decided) {
-        var change = new Change(now(), decided);
+    private synchronized CommitDater.Stamp begin(CompletableFuture<?> decided) {
+        CommitDater.Stamp stamp = dater.stamp();
+        var change = new Change(stamp.date(), decided);
         undecided.add(change);
         var _ = decided.whenComplete((_, _) -> undecided.remove(change));
-        return change.date;
+        return stamp;
     }
 
     private synchronized Instant now() {
-        return Instant.ofEpochMilli(clock.millis());
+        return dater.now();
     }
 }

@@ -1,7 +1,9 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.catalog.CommitDater;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
@@ -34,7 +36,7 @@ final class Leadership {
     private volatile @Nullable Reign reign;
 
     Leadership(ReplicaSupervisor supervisor, Supplier<Snapshot> latest, InstantSource clock) {
-        this.dates = new DatedChanges(clock);
+        this.dates = new DatedChanges(new CommitDater(clock, Clock.SYSTEM, latest));
         this.supervisor = supervisor;
         this.latest = latest;
     }

@@ -3,8 +3,10 @@ package dev.weft.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.CommitDater;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import java.time.Duration;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.Test;
 final class DatedChangesTest {
     private static final Instant NOW = Instant.parse("2027-01-01T10:00:00.123Z");
 
-    private final DatedChanges dates = new DatedChanges(() -> NOW);
+    private final DatedChanges dates = new DatedChanges(new CommitDater(() -> NOW, Clock.SYSTEM, () -> Snapshot.EMPTY));
     private final CompletableFuture<Boolean> decided = new CompletableFuture<>();
 
     @Test

@@ -5,6 +5,8 @@ import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import dev.weft.cluster.catalog.Ages;
+import dev.weft.cluster.catalog.ReadMoments;
+import dev.weft.cluster.catalog.SetBack;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
 import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation.Table;
@@ -18,6 +20,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 
 /** Finds the version that a table had at a moment. Where a wrong clock has left that in doubt, it refuses rather than guess. */
 record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName name, Table table) {
@@ -31,16 +35,32 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
             return asFrozen(around);
         }
         Duration snapshotAge = scope.snapshotAge();
-        Instant now = scope.reachingCatalog(() -> listings.catalog().settleUpTo(moment));
+        Instant now = scope.reachingCatalog(() -> ReadMoments.settle(listings.catalog(), moment));
         TableVersion found = onlyCredible(around, moment, now.plus(AHEAD_MAX));
         if (history.wasSetBackBetween(found.committedAt().plus(AHEAD_MAX), moment)
                 && !hasExistedFor(history, found, Duration.between(moment.plus(AHEAD_MAX), now.minus(snapshotAge)))) {
             throw inDoubt();
         }
+        checkNotBackdated(history, found, moment, now);
         return found.number() < table.current().number() || scope.isInternal()
                 ? found
-                : committedMeanwhile(Comparators.min(moment, now.minus(snapshotAge)))
+                : committedMeanwhile(
+                                Comparators.min(moment, now.minus(snapshotAge)),
+                                (later, version) -> checkNotBackdated(later, version, moment, now))
                         .orElse(found);
+    }
+
+    /** A table's own dates stay in order if its last version is older than the clock's step is long. */
+    private void checkNotBackdated(TableHistory history, TableVersion version, Instant moment, Instant now) {
+        LongPredicate inDoubt =
+                revision -> SetBack.leavesInDoubt(history.snapshot(), revision, version.committedAt(), moment, now);
+        // The version's own revision may take the reading of a page, so it is looked up only if it matters.
+        if (inDoubt.test(Long.MAX_VALUE)
+                && history.numbered(version.number() - 1).stream()
+                        .mapToLong(PastVersion::replacedIn)
+                        .allMatch(inDoubt)) {
+            throw inDoubt();
+        }
     }
 
     /** A job reads what it read when it began, whatever the clocks have done since. */
@@ -69,7 +89,8 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
                         || past.number() == table.current().number()
                         || !past.replacedAt().isAfter(future))
                 .toList();
-        if (credible.size() != 1) {
+        // A later version may have been this moment's answer before its own end was misdated.
+        if (!credible.equals(List.of(around.getLast()))) {
             throw inDoubt();
         }
         return credible.getFirst().version();
@@ -84,16 +105,18 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
     }
 
     /** The last version that was dated by the moment, if its commit was still under way when the snapshot was taken. */
-    private Optional<TableVersion> committedMeanwhile(Instant moment) {
+    private Optional<TableVersion> committedMeanwhile(Instant moment, BiConsumer<TableHistory, TableVersion> check) {
         PinnedSnapshot pin = scope.reachingCatalog(listings.store()::pin);
         scope.hold(pin::close);
-        Optional<TableVersion> found = Tables.table(pin.snapshot(), name)
+        Optional<TableHistory> history = Tables.table(pin.snapshot(), name)
                 .filter(later -> later.id().equals(table.id()))
-                .flatMap(later -> new TableHistory(listings.store(), pin.snapshot(), later, HistoryHorizon.ALL)
-                        .around(moment).stream()
-                                .filter(past -> past.number() > table.current().number())
-                                .findFirst())
+                .map(later -> new TableHistory(listings.store(), pin.snapshot(), later, HistoryHorizon.ALL));
+        Optional<TableVersion> found = history.stream()
+                .flatMap(later -> later.around(moment).stream())
+                .filter(past -> past.number() > table.current().number())
+                .findFirst()
                 .map(PastVersion::version);
+        found.ifPresent(version -> check.accept(history.orElseThrow(), version));
         if (found.isEmpty()) {
             pin.close();
         }

@@ -8,7 +8,6 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.CommitDate;
 import dev.weft.cluster.catalog.Transaction;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
@@ -83,20 +82,6 @@ final class TimeTravelTest {
 
         assertThat(versionAt(begin(), -5)).isEqualTo(4);
         assertThatThrownBy(() -> versionAt(begin(), -35)).hasMessageContaining("the clock was set back");
-    }
-
-    @Test
-    @KnownBug(
-            value = "slow-clock-changes-a-quiet-tables-past",
-            failsWith = "a moment that had passed before the commit")
-    void aDateFromThePastIsDoubtedThoughItsTableHasNoLaterOne() {
-        commitAt(-50);
-        assertThat(versionAt(begin(), -5)).isOne();
-
-        commitAt(-10);
-
-        assertThatThrownBy(() -> versionAt(begin(), -5), "a moment that had passed before the commit")
-                .hasMessageContaining("the clock was set back");
     }
 
     @Test
