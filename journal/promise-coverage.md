@@ -196,8 +196,8 @@ An independent test of 70d82ad7 added rules to its own copy of that checker, man
 | P220 | ClientsTest.theTrinoCli, ClientsTest.jdbcWithExecuteUpdate; I found no test of Python's client |
 | P221 | rules P221, SUNDRIES_HOLD, BACKUPS_KEPT; in part |
 | P222 | DocumentsTest.theSqlRuns, DemoTest.trainsAModelThatBeatsGuessingSurvivesACrashAndLeavesNothingBehind |
-| P223 | none that I found: a record has no browser, and what I read of ConsoleTest.followsAJobAndRunsSql checks neither rights nor an outage |
-| P224 | none: it needs programs written for the last release. UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit replays only its own old script |
+| P223 | GuardedClusterTest.theConsoleAndModelFilesShowAUserOnlyWhatSqlWould for rights; ConsoleTest.showsJobsWithoutAMajorityAndDimsTheRest; ConsoleTest.followsAJobAndRunsSql fails on any request that the page's content policy blocks |
+| P224 | partly: ScriptsTest still replays every statement of 377fade0's scripts, with the same output but for the words of one error. UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit replays only its own old script |
 | P225 | UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit, UpgradeTest.anOldBackupRestores |
 | P226 | UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit (the job; it interrupts no upgrade) |
 | P227 | UpgradeTest.oldFoldersOpenAndTheirJobEndsAtItsLastCommit, in noRowChangesSides |

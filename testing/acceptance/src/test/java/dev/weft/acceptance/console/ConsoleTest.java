@@ -105,6 +105,30 @@ final class ConsoleTest {
         }
     }
 
+    @Test
+    void showsJobsWithoutAMajorityAndDimsTheRest() {
+        try (LocalCluster own = LocalCluster.of(3).gateways(3).start()) {
+            try (Sql sql = own.connect(0)) {
+                sql.execute(
+                        "CREATE TABLE examples AS SELECT signal, label FROM TABLE(generate_examples(rows => 500, inputs => 8))");
+                sql.execute("CREATE MODEL lonely WITH (label = 'label', hidden = ARRAY[8]) AS TABLE examples");
+                sql.execute("TRAIN MODEL lonely FOR 2 ITERATIONS");
+            }
+            own.node(1).kill();
+            own.node(2).kill();
+
+            try (var page = new Browser(own.server(0) + "/")) {
+                page.await("#jobs", "lonely finished");
+                Await.until("the model is dimmed", () -> page.count("#model.stale") == 1);
+
+                own.startAll();
+                page.await("#nodes", "3 of 3 up");
+                page.await("#map", "version 2");
+                Await.until("no panel is dimmed", () -> page.count(".stale") == 0);
+            }
+        }
+    }
+
     /** No test can start 400 nodes, so a script makes up the system tables' rows and has the page draw them. */
     @Test
     void staysReadableAt400Nodes() throws IOException {
