@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 772, 737 are fixed and 35 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 779, 752 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -97,7 +97,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
 | PROMISE | [A gateway that had just won an election could take that for a failure of its disk, and give up the lead](won-election-was-taken-for-a-failed-disk.md) |  | fixed |
 | PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
-| PROMISE | [While most of the only gateway's witnesses are absent, queued writes can take over a minute to fail](writes-queue-to-fail-without-the-jury.md) |  | **open** |
+| PROMISE | [While most of the only gateway's witnesses are absent, queued writes can take over a minute to fail](writes-queue-to-fail-without-the-jury.md) |  | fixed |
 | PROMISE | [systemd restarted a node with wrong options every five seconds for ever](wrong-options-were-restarted-for-ever.md) |  | fixed |
 
 ## SQL
@@ -187,7 +187,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A shared answer kept yesterday's date in a zone with an odd offset](shared-answer-kept-yesterdays-date.md) |  | fixed |
 | WRONG | [A shared answer could outlive the version that it was read from](shared-answer-outlived-its-version.md) |  | fixed |
 | WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
-| WRONG | [A write under a clock that was set back can change what `FOR TIMESTAMP AS OF` shows of a quiet table](slow-clock-changes-a-quiet-tables-past.md) |  | **open** |
+| WRONG | [A write under a clock that was set back can change what `FOR TIMESTAMP AS OF` shows of a quiet table](slow-clock-changes-a-quiet-tables-past.md) |  | fixed |
 | WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
 | WRONG | [Around a subquery with an OFFSET, FETCH FIRST WITH TIES gave other rows](ties-were-chosen-among-skipped-rows.md) |  | fixed |
 | WRONG | [A time of day was taken to be later than 23:59:59.999](time-of-day-compared-with-the-last-second.md) |  | fixed |
@@ -201,6 +201,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A view of a star gave other rows once its table had gained a column](view-of-a-star-changed-its-rows.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [Some views of `*` gave other rows after a column was added](views-of-a-star-took-a-new-column-for-an-old-one.md) |  | fixed |
+| WRONG | [Some views still failed, or gave other rows, once a table had gained a column](views-still-saw-new-columns.md) |  | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
 | WRONG | [A write under a slow clock answered for the time before it](write-under-a-slow-clock-stands-for-the-past.md) |  | fixed |
 | HOLE | [The address of a refusal answered for any statement](address-of-a-refusal-answered-for-any-statement.md) |  | fixed |
@@ -261,6 +262,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [A backup left out sound versions whose lost encoding the target had](backup-left-out-sound-versions.md) |  | fixed |
+| LOSS | [A backup of format 3 that had lost its index was dropped without a word](backup-of-format-3-without-its-index-was-dropped.md) |  | fixed |
 | LOSS | [A backup that had lost its list or its index vanished without a word](backup-that-lost-a-half-vanished.md) |  | fixed |
 | LOSS | [A folder that was copied into place was empty after a loss of power](copied-folder-was-not-synced.md) |  | fixed |
 | LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
@@ -299,6 +301,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`CREATE MODEL` reported a lack of machines as the user's mistake](commands-blamed-the-user-for-dead-nodes.md) |  | fixed |
 | PROMISE | [After a rack's outage, all copies stayed in the other rack for good](copies-stayed-in-one-rack.md) | B12 | fixed |
 | PROMISE | [Copies that were out of sight for a moment were written off until a restart](copies-were-forgotten-after-a-blip.md) | B19 | fixed |
+| PROMISE | [A restore failed on a damaged file although its spare was sound](damaged-file-hid-its-sound-spare.md) |  | fixed |
 | PROMISE | [One damaged index blocked the other backups](damaged-index-blocked-other-backups.md) |  | fixed |
 | PROMISE | [A drain that lacked a majority of the nodes waited without saying why](drain-without-a-majority-was-silent.md) |  | fixed |
 | PROMISE | [While a gateway is down, dropping an older table frees no space](drop-frees-nothing-while-a-gateway-is-down.md) |  | **open** |
@@ -347,6 +350,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
 | WRONG | [A category that only held-out ids have was scored with random weights](categories-of-held-out-ids-kept-random-weights.md) |  | fixed |
 | WRONG | [A model with class weights was published and stopped by a loss without them](class-weights-misled-publishing.md) |  | fixed |
+| WRONG | [Among over 8,192 values, one that only held-out ids have was scored with random weights](common-terms-of-held-out-ids-kept-random-weights.md) |  | fixed |
 | WRONG | [A column that was constant in training had a random effect later](constant-column-had-a-random-effect.md) |  | fixed |
 | WRONG | [Copies of a row were fed together, so a large source of repeated rows trained a bad model](copies-of-a-row-were-fed-together.md) |  | fixed |
 | WRONG | [`clip_norm` left out a dense table if another of its family had a row for each key](dense-table-was-left-out-of-the-clipped-norm.md) |  | fixed |
@@ -386,6 +390,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A job's counts left out the rows that a condition held out](rows-held-out-by-a-condition-were-not-counted.md) | T9 | fixed |
 | WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
 | WRONG | [Scoring took another type, and encoded it differently](scoring-encoded-another-type-differently.md) |  | fixed |
+| WRONG | [Four or more different absurd labels were trained on](several-absurd-labels-were-trained-on.md) |  | fixed |
 | WRONG | [`clip_norm` left out a dense table whose size was computed from `key_space`](size-computed-from-key-space-escaped-clipping.md) |  | fixed |
 | WRONG | [A job skipped a third of its rows, said nothing, and was published](skipped-rows-went-untold.md) |  | fixed |
 | WRONG | [Nights that were each a little worse were all published](small-declines-added-up.md) |  | fixed |
@@ -434,8 +439,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
-| PROMISE | [`TRAIN` is refused when a column's new type changes only the rounding of a derived vector](rounding-of-a-vector-refuses-training.md) |  | **open** |
-| PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | **open** |
+| PROMISE | [`TRAIN` is refused when a column's new type changes only the rounding of a derived vector](rounding-of-a-vector-refuses-training.md) |  | fixed |
+| PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | fixed |
 | PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |
 | PROMISE | [A column without a name stopped a model once its source was sliced](unnamed-column-stopped-a-grown-source.md) | F8 | fixed |
 | PROMISE | [A model with a holdout, rows that repeat and a column without a name could not be trained](unnamed-column-stopped-a-holdout-of-copies.md) |  | fixed |
@@ -705,6 +710,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A job whose encoding or source was lost never ended, and its reason was overwritten](job-on-a-lost-encoding-never-ended.md) | H11 | fixed |
 | HANG | [A message of over 1 GB counted as a broken link, and was sent again for ever](large-message-was-taken-for-a-broken-link.md) | I5 | fixed |
 | HANG | [A job whose early iteration took over 16 minutes began it again for ever](long-early-iteration-never-ended.md) |  | fixed |
+| HANG | [Skipped checks that took over ten minutes together kept short timed jobs from training](long-owed-checks-were-begun-anew.md) |  | fixed |
 | HANG | [A job whose scan asked an operator for one huge array was stalled for ever](one-huge-array-kept-a-job-stalled.md) |  | fixed |
 | HANG | [One schedule that counted its source held up all the others](one-schedule-held-up-all-others.md) | C3, G16 | fixed |
 | HANG | [Jobs with a short interval never trained once a stop had skipped checks](owed-checks-starved-timed-jobs.md) |  | fixed |
@@ -728,7 +734,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A job failed when a node's heap was full of something that was no running query](heap-of-no-query-failed-a-job.md) |  | fixed |
 | PROMISE | [A job whose save hung went on computing, committed nothing, and gave no reason](hung-save-went-unnoticed-while-iterations-went-on.md) |  | fixed |
 | PROMISE | [A job or an attempt that ended during a slow sync kept its node from answering for any job](interrupted-sync-held-up-other-jobs.md) |  | fixed |
-| PROMISE | [After faults on busy cores, a small job can leave nodes that are well idle](job-leaves-well-nodes-idle.md) |  | **open** |
+| PROMISE | [After faults on busy cores, a small job can leave nodes that are well idle](job-leaves-well-nodes-idle.md) |  | fixed |
 | PROMISE | [A job stood still for a minute and a half when it could not call a worker, and blamed another](job-waited-for-a-node-that-it-could-not-call.md) | A7 | fixed |
 | PROMISE | [A job that ended while it computed a lost version did not name the loss](job-was-silent-about-an-unfinished-replay.md) | X8, X11 | fixed |
 | PROMISE | [A healthy first iteration was shown as a stall](long-first-iteration-was-a-stall.md) |  | fixed |
@@ -749,7 +755,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A node whose folder had a space in its path could not train](space-in-a-nodes-folder-stopped-training.md) |  | fixed |
 | PROMISE | [A node that was slow as it left a job was never taken back](spare-was-judged-by-its-old-speed.md) |  | fixed |
 | PROMISE | [`STOP TRAINING` dropped the iterations since the last commit if a scan for held-out rows outlasted it](stop-during-a-long-check-drops-iterations.md) |  | fixed |
-| PROMISE | [A search that is stopped while its result cannot be committed fails, and loses its trials](stop-during-an-outage-loses-a-search.md) |  | **open** |
+| PROMISE | [A search that was stopped while nothing could be committed failed, and said that a retry would help](stop-during-an-outage-loses-a-search.md) |  | fixed |
 | PROMISE | [`STOP TRAINING` gave up a save that was getting on, and with it the unsaved iterations](stop-gave-up-a-slow-save.md) |  | fixed |
 | PROMISE | [After one long wait, a timed job ended long before its time](timed-job-ended-early-after-a-wait.md) | X5 | fixed |
 | PROMISE | [A search threw its best trial away where it could have kept it](timed-search-failed-with-time-to-repeat-its-leader.md) |  | fixed |
@@ -804,18 +810,19 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A file of Parquet was refused because one of its lists was long, and one of its texts](long-list-beside-a-long-text-was-refused.md) |  | fixed |
 | PROMISE | [A long row pattern failed as if its node had](long-row-pattern-blamed-a-node.md) |  | fixed |
 | PROMISE | [Picking one row from an Iceberg table of ORC can fail for memory](lookup-of-a-wide-row-of-orc-fails.md) |  | **open** |
-| PROMISE | [A node keeps the memory of its largest share of a job, and no long night has passed](node-keeps-the-memory-of-its-largest-share.md) |  | **open** |
+| PROMISE | [A node kept the memory of its largest share of a job](node-keeps-the-memory-of-its-largest-share.md) |  | fixed |
 | PROMISE | [One idle statement could hold all the memory for long statements, and keep even `admin` out](one-user-held-the-memory-for-long-statements.md) | G17 | fixed |
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
 | PROMISE | [The planning of a task was not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | fixed |
 | PROMISE | [A small node's resident memory creeps up for hours under a steady load](resident-memory-creeps-through-a-night.md) |  | **open** |
 | PROMISE | [The text behind the catalog `tpch` took 300 MB that no budget counted](sample-text-is-outside-the-nodes-memory.md) |  | fixed |
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
-| PROMISE | [The working memory of ended threads piles up for as long as half an hour](scratch-of-ended-threads-piles-up.md) |  | **open** |
+| PROMISE | [The working memory of ended threads piles up for as long as half an hour](scratch-of-ended-threads-piles-up.md) |  | fixed |
 | PROMISE | [A dedicated gateway of under 1.3 GB refused to import vectors of over 1 MB](small-dedicated-gateway-refused-vectors.md) |  | fixed |
 | PROMISE | [A source whose large joins have only text keys is not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | **open** |
 | PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
 | PROMISE | [`OPTIMIZE` refused a table that held a row which would be refused as a new one](table-with-a-huge-row-could-not-be-optimized.md) |  | fixed |
 | PROMISE | [A page or a row of an attached file that was too large for the node failed queries that would not have read it](unread-page-of-an-attached-file-failed-a-query.md) |  | fixed |
 | PROMISE | [A node that could not start a thread ended saying that its heap was full](want-of-threads-was-blamed-on-the-heap.md) |  | fixed |
+| PROMISE | [The kernels' warm-up left out transposed 8-bit operands, and its test failed now and then](warm-up-left-out-transposed-integers.md) |  | fixed |
 | PROMISE | [Workers kept 10,000 compiled expressions, where gateways kept 1,000](workers-kept-ten-times-the-classes.md) | H15 | fixed |

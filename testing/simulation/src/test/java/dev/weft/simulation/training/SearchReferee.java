@@ -34,7 +34,7 @@ final class SearchReferee {
             bestBySearch.merge(
                     trial.trial().orElseThrow().search(),
                     version,
-                    BinaryOperator.minBy(Comparator.comparing(SearchReferee::lossOf)));
+                    BinaryOperator.minBy(Comparator.comparingDouble(SearchReferee::lossOf)));
         }
     }
 
