@@ -83,8 +83,13 @@ public final class KeptLabel {
 
     /** Another model's encoding, with the classes of the given one in their places. */
     public static Encoding alignedWith(Encoding own, Encoding other) {
-        if (own.target().isEmpty() || other.target().isEmpty()) {
+        if (own.target().isEmpty()) {
             return other;
+        }
+        if (other.target().isEmpty()) {
+            throw ModelException.invalid(
+                    "The other model has no label, and this one's clients expect '%s'; use CREATE OR REPLACE MODEL with CLONE",
+                    own.target().get().column());
         }
         PredictionTarget both = grown(own.target().get(), other.target().get());
         return both instanceof PredictionTarget.Classes ? predicting(other, Optional.of(both)) : other;

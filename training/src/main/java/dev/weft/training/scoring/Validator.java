@@ -40,6 +40,9 @@ public interface Validator {
      */
     float loss(Model model, Version version, FileRef rows);
 
+    /** The same, with NULL for each feature that the other drawn rows lack. */
+    float lossWithColumnsOf(Model model, Version version, FileRef rows, FileRef others);
+
     /** The loss on drawn rows of the one prediction that suits them best. */
     float lossOfBestConstant(Model model, FileRef rows);
 

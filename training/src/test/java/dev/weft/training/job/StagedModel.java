@@ -348,6 +348,11 @@ final class StagedModel implements Validator, AutoCloseable {
     }
 
     @Override
+    public float lossWithColumnsOf(Model scored, Version version, FileRef drawn, FileRef others) {
+        return loss(scored, version, drawn);
+    }
+
+    @Override
     public boolean lackFeaturesOf(Model scored, FileRef drawn) {
         return false;
     }

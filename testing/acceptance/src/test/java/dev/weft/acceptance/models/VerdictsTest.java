@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -162,6 +163,56 @@ final class VerdictsTest {
                 "ALTER MODEL judged REFIT WITH (sample_weight = 'w') AS SELECT id, x, %s AS y, IF(y, 3, 1) AS w FROM nights"
                         .formatted(selected));
         assertThat(nextObjection()).contains("kept with the published version");
+    }
+
+    @Test
+    void aNewColumnExcusesNoLeakIntoAnOldOne() {
+        train("holdout = 0.3, max_bins = 0", "id, x, cos(3 * id) AS weak, y");
+        sql.execute(
+                "CREATE OR REPLACE TABLE nights AS SELECT id, x, IF(y, 1, -1) * abs(weak) AS weak, cos(5 * id) AS extra, y FROM nights");
+        assertPublished("ALTER MODEL judged REFIT", true);
+        assertThat(nextObjection()).contains("kept with the published version");
+    }
+
+    @Test
+    void aModelWithoutALabelIsNotPromotedToAClassifier() {
+        train("seed = 1", "id, x, y");
+        sql.run("""
+        CREATE OR REPLACE MODEL judged_copy AS SELECT x FROM clean USING RECURSIVE
+        w[0] AS (random_blocks(feature_width, feature_width, stream => 1, scale => 0.1)), o[i:1...] AS (matmul(features[i], w[i-1])),
+        cost[i:1...] AS (mean(pow(o[i] - features[i], 2))) MINIMIZE cost[i] OVER w PREDICT o[i]""");
+        sql.run("TRAIN MODEL judged_copy FOR 1 ITERATION");
+        assertThatThrownBy(() -> sql.run("ALTER MODEL judged PROMOTE judged_copy"))
+                .hasMessageContaining("has no label");
+    }
+
+    @Test
+    @KnownBug(value = "refit-overlooks-what-its-query-derives-otherwise", failsWith = "the changes of the refit")
+    void aRefitWhoseQueryHasOtherIdsSaysThatItSplitsAnew() {
+        train("holdout = 0.3", "id, x, y");
+        assertThat(row(sql, "ALTER MODEL judged REFIT AS SELECT id + 1000000 AS id, x, y FROM nights")
+                        .toString())
+                .as("the changes of the refit")
+                .contains("split anew");
+    }
+
+    @Test
+    @KnownBug(value = "job-that-moves-no-weight-can-be-published", failsWith = "TRAIN MODEL judged TO VERSION 2")
+    void aRateThatMovesOnlyTheMomentsPublishesNothing() {
+        sql.run(
+                "CREATE OR REPLACE MODEL judged WITH (label = 'y', optimizer = 'adam', learning_rate = 1e-46) AS SELECT x, y FROM clean");
+        assertPublished("TRAIN MODEL judged TO VERSION 2", false);
+    }
+
+    @Test
+    @KnownBug(value = "comment-resets-early-stopping", failsWith = "the version after a comment")
+    void aCommentDoesNotUndoAnEarlyStop() {
+        train("holdout = 0.3, validate_every = 20, patience = 1, min_delta = 0.9", "id, x, y");
+        Object stoppedAt = published("judged");
+        sql.execute("COMMENT ON TABLE nights IS 'loaded daily'");
+        assertThat(row(sql, "TRAIN MODEL judged TO VERSION 100").get("version"))
+                .as("the version after a comment")
+                .isEqualTo(stoppedAt);
     }
 
     @Test

@@ -149,7 +149,8 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public boolean lackFeaturesOf(Model model, FileRef rows) {
-        return FeaturesAtHand.lackSome(model.encoding(store), contentsOf(store.readManifest(rows)).columns);
+        return !FeaturesAtHand.lacking(model.encoding(store), contentsOf(store.readManifest(rows)).columns)
+                .isEmpty();
     }
 
     private FileRef draw(TrainingRecipe recipe, Lease lease) {
@@ -194,12 +195,30 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public float loss(Model model, Version version, FileRef rows) {
+        return lossWithout(List.of(), model, version, rows);
+    }
+
+    @Override
+    public float lossWithColumnsOf(Model model, Version version, FileRef rows, FileRef others) {
+        return lossWithout(
+                FeaturesAtHand.lacking(model.encoding(store), contentsOf(store.readManifest(others)).columns),
+                model,
+                version,
+                rows);
+    }
+
+    private float lossWithout(List<String> features, Model model, Version version, FileRef rows) {
         Manifest manifest = store.readManifest(rows);
-        Contents contents = contentsOf(manifest);
+        // No feature finds a column that has no name.
+        List<SourceColumn> columns = contentsOf(manifest).columns.stream()
+                .map(column -> features.stream().anyMatch(column.name()::equalsIgnoreCase)
+                        ? new SourceColumn("", column.type(), column.kind())
+                        : column)
+                .toList();
         var subject = new Scorers.Subject(model, version);
         Stopwatch took = Stopwatch.createStarted();
         List<Total> totals = scoreAll(manifest.children().stream()
-                .map(file -> new Scoring(subject, contents.columns, file))
+                .map(file -> new Scoring(subject, columns, file))
                 .toList());
         LOG.info("Version %d of model '%s' scored its held-out rows in %s", version.number(), model.name(), took);
         ExactSum losses = new ExactSum();

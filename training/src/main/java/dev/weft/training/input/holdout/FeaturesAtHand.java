@@ -16,10 +16,12 @@ import java.util.stream.IntStream;
 
 /** A version's features among rows that may have been drawn under another definition. One that they lack, or have in another form, is NULL. */
 record FeaturesAtHand(List<SourceColumn> columns, RowPage page) {
-    static boolean lackSome(Encoding encoding, List<SourceColumn> drawn) {
-        return !encoding.features().stream()
+    static List<String> lacking(Encoding encoding, List<SourceColumn> drawn) {
+        Map<String, Integer> readable = positionsOfReadable(encoding, drawn);
+        return encoding.features().stream()
                 .map(Feature::column)
-                .allMatch(positionsOfReadable(encoding, drawn)::containsKey);
+                .filter(name -> !readable.containsKey(name))
+                .toList();
     }
 
     private static Map<String, Integer> positionsOfReadable(Encoding encoding, List<SourceColumn> drawn) {

@@ -264,10 +264,18 @@ final class HoldoutReview {
                             .formatted(published.number(), result.number()));
         }
         float publishedThen = loss(published, kept.get());
-        return compare(result, loss(result, kept.get()), published, publishedThen, which)
+        float resultThen = loss(result, kept.get());
+        return compare(result, resultThen, published, publishedThen, which)
                 .filter(_ -> feedsResult(kept.get(), published)
                         || !doesAsWellTonight(publishedThen, publishedTonight, result)
-                        || labelsHaveShifted(kept.get(), result));
+                        || labelsHaveShifted(kept.get(), result)
+                        || !(derivesOtherwise(definedFor(published)) || lackExplains(resultThen, kept.get(), result)));
+    }
+
+    /** Whether the result does about as badly on tonight's rows, once they lack what the earlier ones do. */
+    private boolean lackExplains(float lossThen, FileRef earlierRows, Version result) {
+        FileRef tonight = result.heldOut().orElseThrow().rows();
+        return lossThen <= validator.lossWithColumnsOf(model, result, tonight, earlierRows) * (1 + SAMPLES_DIFFER_BY);
     }
 
     /** Wrong labels need not raise the published version's loss, if they lean to a class that it finds as likely. */

@@ -126,6 +126,11 @@ final class SharedInputs implements AutoCloseable {
         }
 
         @Override
+        public float lossWithColumnsOf(Model scored, Version version, FileRef drawn, FileRef others) {
+            return validator.lossWithColumnsOf(scored, version, drawn, others);
+        }
+
+        @Override
         public boolean lackFeaturesOf(Model model, FileRef drawn) {
             return validator.lackFeaturesOf(model, drawn);
         }

@@ -48,6 +48,11 @@ public record ToyValidator(Store store) implements Validator {
     }
 
     @Override
+    public float lossWithColumnsOf(Model scored, Version version, FileRef drawn, FileRef others) {
+        return loss(scored, version, drawn);
+    }
+
+    @Override
     public boolean lackFeaturesOf(Model model, FileRef rows) {
         return false;
     }
