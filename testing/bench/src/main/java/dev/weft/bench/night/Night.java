@@ -209,6 +209,7 @@ public final class Night implements Callable<Integer> {
 
     private void readResources(LocalCluster cluster) {
         DiskUse allDisks = DiskUse.NONE;
+        versionFiles.forgetDisks();
         for (LocalNode node : cluster.nodes()) {
             THIRD_COPY
                     .matcher(node.log())

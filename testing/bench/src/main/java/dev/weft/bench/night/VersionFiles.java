@@ -20,7 +20,7 @@ import java.util.Set;
 
 /**
  * The data files and manifests of which tables' versions consist, as the pages of history on the nodes' disks name them. No
- * version expires within a night. A file that belongs to no version is not counted, and neither are the pages themselves.
+ * version expires within a night. A file that belongs to no version, or is on no disk, is not counted, and neither are the pages themselves.
  */
 final class VersionFiles {
     static final int BLOCK_BYTES = 4096;
@@ -28,20 +28,28 @@ final class VersionFiles {
     private final Map<FileRef, List<FileRef>> children = new HashMap<>();
     private final Set<FileRef> roots = new HashSet<>();
 
+    private final Set<FileRef> onDisks = new HashSet<>();
+
+    /** Begins a new look at all nodes. */
+    void forgetDisks() {
+        onDisks.clear();
+    }
+
     /** Adds a file of a version that may be too new for any page. */
     void add(FileRef file) {
         roots.add(file);
     }
 
-    /** Reads the manifests that are new on a node's disk. */
+    /** Notes the files on a node's disk, and reads the manifests that are new. */
     void lookAt(Path node) {
-        Command.run("find", node.resolve("store").toString(), "-regex", ".*/m\\(-[0-9a-z]+\\)+")
+        Command.run("find", node.resolve("store").toString(), "-regex", ".*/[fm]\\(-[0-9a-z]+\\)+")
                 .out()
                 .lines()
                 .map(Path::of)
                 .forEach(copy -> {
                     FileRef file = FileRef.parse(copy.toFile().getName());
-                    if (!children.containsKey(file)) {
+                    onDisks.add(file);
+                    if (file.manifest() && !children.containsKey(file)) {
                         read(file, copy).ifPresent(manifest -> note(file, manifest));
                     }
                 });
@@ -58,6 +66,7 @@ final class VersionFiles {
             }
         }
         long blocks = found.stream()
+                .filter(onDisks::contains)
                 .mapToLong(file -> Math.ceilDiv(file.size(), BLOCK_BYTES))
                 .sum();
         return blocks * BLOCK_BYTES / 1000;

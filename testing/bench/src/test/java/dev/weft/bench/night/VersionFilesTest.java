@@ -35,15 +35,32 @@ final class VersionFilesTest {
         assertThat(files.kilobytes()).isEqualTo(5 * VersionFiles.BLOCK_BYTES / 1000);
     }
 
-    private FileRef file(int size, boolean manifest) {
-        return new FileRef(new FileId(1, ++serial), 1, size, 0, manifest);
+    @Test
+    void aFileThatWasCollectedExplainsNothing() throws IOException {
+        FileRef file = file(5000, false);
+        var files = new VersionFiles();
+        files.lookAt(node);
+        files.add(file);
+        assertThat(files.kilobytes()).isPositive();
+
+        Files.delete(node.resolve("store/" + file));
+        files.forgetDisks();
+        files.lookAt(node);
+
+        assertThat(files.kilobytes()).isZero();
+    }
+
+    private FileRef file(int size, boolean manifest) throws IOException {
+        var file = new FileRef(new FileId(1, ++serial), 1, size, 0, manifest);
+        Files.createFile(Files.createDirectories(node.resolve("store")).resolve(file.toString()));
+        return file;
     }
 
     private FileRef manifest(byte[] payload, FileRef... children) throws IOException {
         byte[] bytes =
                 ManifestCache.encode(new Manifest(List.of(children), payload)).array();
         FileRef file = file(bytes.length, true);
-        Files.write(Files.createDirectories(node.resolve("store")).resolve(file.toString()), bytes);
+        Files.write(node.resolve("store/" + file), bytes);
         return file;
     }
 }

@@ -20,6 +20,7 @@ import dev.weft.store.backup.Movers;
 import dev.weft.store.backup.TargetAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,12 +42,13 @@ final class StoreBackups {
     private final StoreLedger ledger;
     private final SimulatedTarget target;
     private final Map<String, List<String>> namesOwed = new HashMap<>();
+    private final Set<String> everInANotice = new TreeSet<>();
     private final Map<StoreWorld.Node, Runnable> backUpOn = new HashMap<>();
 
     StoreBackups(StoreWorld world, StoreLedger ledger) {
         this.world = world;
         this.ledger = ledger;
-        this.target = new SimulatedTarget(world, this::checkAllAreWhole);
+        this.target = new SimulatedTarget(world, this::afterChange);
     }
 
     void start(StoreProcess boot, Store store, BooleanSupplier storming) {
@@ -71,7 +73,7 @@ final class StoreBackups {
         Set<String> needed = new TreeSet<>();
         indexes().forEach(index -> needed.addAll(namesOwed.get(index)));
         assertThat(target.items.subMap("files/", "files0").keySet())
-                .map(name -> name.replace(SPARE, ""))
+                .map(name -> everInANotice.contains(name.replace(SPARE, "")) ? name.replace(SPARE, "") : name)
                 .hasSameElementsAs(needed);
         assertThat(target.items.subMap("writers/", "writers0").keySet()).allMatch(this::isNoticeOfAFormerMember);
     }
@@ -120,6 +122,15 @@ final class StoreBackups {
                 world.count("backup read back");
             }
         }
+    }
+
+    private void afterChange() {
+        target.items
+                .subMap("writers/", "writers0")
+                .values()
+                .forEach(notice ->
+                        new String(notice, StandardCharsets.UTF_8).lines().forEach(everInANotice::add));
+        checkAllAreWhole();
     }
 
     private void checkAllAreWhole() {
