@@ -2,7 +2,7 @@
 
 - **Area:** files
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of attached catalogs
 - **Reproduction:** none
 - **Test:** `OtherEnginesTest.bothReadAColumnOfAvroThatIsNamedAsIcebergsOwn`
@@ -11,6 +11,6 @@
 
 **Cause.** The connector takes the name for Iceberg's own column, and adds that to the schema.
 
-**What was tried.** Nothing yet.
+**Fix.** `LineageMends` adds Iceberg's own columns only where their names are free. Format 3 must store its own column under that name, so there a statement that needs it is refused, and says to rename the table's.
 
-**Until it is fixed.** Give the column another name.
+**Cost.** None.

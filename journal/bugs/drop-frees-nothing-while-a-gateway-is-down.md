@@ -17,3 +17,9 @@
 **Cost.** None.
 
 **Second look.** By reading, the argument holds: the files of a dropped table are just those that a recovery from the absent gateway would name. No small and safe fix was found.
+
+**The argument in steps.** A gateway stops while its catalog names a table, which is then dropped. From here there are two futures. In one the other gateways live on. In the other they are lost, and `weft recover` goes on from the stopped one, which brings the table back. Until then no node can tell them apart, so the collector must act alike in both. If it deletes, the recovered catalog names a table that cannot be read. If it does not, the space stays taken.
+
+**What would mend it.** That table's owner had given it up, so no confirmed data would be lost if the recovery dropped it again. For that the workers would have to keep a record of drops, which a recovery replays, and the collector would have to tell a drop's files from a merge's. Neither exists, and that was not attempted. So the bug is open, and not a limit.
+
+**Until it is fixed.** Bring that gateway back, or replace or drain it.

@@ -2,7 +2,7 @@
 
 - **Area:** files
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of attached catalogs
 - **Reproduction:** none
 - **Test:** `SortedWritesTest.parquetKeepsTheLastSecondOf1969`
@@ -11,6 +11,6 @@
 
 **Cause.** A sort of more than 64 MB passes through temporary files of ORC, which would store that time as one of 1970.
 
-**What was tried.** Only the message, which now names the sort. Those files would have to hold times as plain numbers, also within arrays and rows.
+**Fix.** `SortedTimes` moves every time before 1970 a second back in those files, and forward again as they are read. It works on single columns, and so also within arrays and rows.
 
-**Until it is fixed.** Write such rows while the table has no `sorted_by`.
+**Cost.** A sort that spills copies its times twice more. We did not time that.

@@ -2,16 +2,15 @@
 
 - **Area:** limits
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** not recorded
 - **Reproduction:** none
 - **Test:** `WideForeignRowsTest.soIsOneInAFileOfOrc`
-- **Known issue:** An Iceberg table of ORC in which very wide rows follow narrow ones can fail a query for memory, even one that picks a single row. Store such a table as Parquet, or give the nodes more memory.
 
 **How it showed.** A table had 8,200 narrow rows, and then 1,800 of 400 kB. On the smallest node picking one of those failed with "The statement exceeds the memory limit of a node". We did not see a node end.
 
 **Cause.** The reader sizes each batch by the rows before it. [The inspection of attached files](lookup-of-a-wide-attached-row-fills-the-heap.md) understands only Parquet.
 
-**Fix.** None yet. Trino's reader of ORC has no limit on the rows of a batch that a caller can set, and its limit on bytes goes by the rows that it has seen. Avro gave the right row in two such trials. Iceberg's encrypted files and its files of deletions are not inspected either, and we did not try large ones.
+**Fix.** `OrcBatches` takes the decoded size of each stripe from its statistics, for the columns that are read. If one is over a sixteenth of the heap, a batch gets 256 kB of average rows, as in [Weft's own tables](lookup-of-a-wide-row-ended-the-gateway.md).
 
-**Cost.** None.
+**Cost.** Such files are read in smaller batches, which we did not time. ORC records no widest row, so a long run of rows that are thousands of times wider than the average can still meet the memory limit, as can a file without statistics. Iceberg's files of deletions in Parquet are not inspected, and we did not try large ones.

@@ -6,7 +6,7 @@
 - **Found by:** not recorded; it was found by reading
 - **Reproduction:** none
 - **Test:** `StoreNodeTest.aWriteStaysReadableWhenDisksThatWereMislaidInTurnReturnTogether`, which is expected to fail, and `StoreNodeTest.aWriteOutlivesDisksThatWereMislaidInTurnAndReturnTogether`; for the refusal, `MountGuardTest` and `MountedDiskTest`
-- **Known issue:** If nodes have taken writes on other disks or empty folders, put their disks back one node at a time, and keep those folders until `weft status` shows no missing copies.
+- **Known issue:** If every holder of a write is given an older disk back at once, that write is out of reach until one of the disks that were taken out returns. Put disks back one node at a time, and keep the others until `weft status` shows no missing copies.
 
 **How it showed.** By reading, and then in a test. Each node restarts on an empty folder, and its copies are rebuilt before the next does. Nothing is missing, and writes go on. Then every old disk is put back at once, and what was written meanwhile cannot be read.
 The error said that the machines had lost their disks, to an operator who had just put those back, and who had no reason to keep the folders that they had run on.

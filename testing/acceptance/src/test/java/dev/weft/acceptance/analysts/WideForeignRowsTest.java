@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -130,7 +129,6 @@ final class WideForeignRowsTest {
 
     /** The last batch of 1,800 rows asks for one array of 720 MB, so the heap is never really full. */
     @Test
-    @KnownBug(value = "lookup-of-a-wide-row-of-orc-fails", failsWith = "the lookup in ORC")
     void soIsOneInAFileOfOrc() {
         sql.execute("""
                 CREATE TABLE tables.main.orc WITH (format = 'ORC') AS SELECT 100 * high + low id, a

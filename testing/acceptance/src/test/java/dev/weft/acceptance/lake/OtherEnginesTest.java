@@ -3,7 +3,6 @@ package dev.weft.acceptance.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -101,12 +100,19 @@ final class OtherEnginesTest {
     }
 
     @Test
-    @KnownBug(value = "avro-column-named-row-id-cannot-be-read", failsWith = "multiple fields for name _row_id")
     void bothReadAColumnOfAvroThatIsNamedAsIcebergsOwn() throws IOException {
         lake.on("served.main.numbered", "CREATE TABLE # WITH (format = 'AVRO') AS SELECT 7 _row_id");
 
         assertThat(lake.engine().tell("print numbered _row_id")).containsExactly("[7]");
         assertThat(lake.sql().column("SELECT _row_id FROM served.main.numbered"))
                 .containsExactly(7);
+
+        lake.on("served.main.numbered", "UPDATE # SET _row_id = 8", "ALTER TABLE # SET PROPERTIES format_version = 3");
+        for (String needsLineage : List.of("UPDATE # SET _row_id = 9", "SELECT \"$row_id\" FROM #")) {
+            assertThatThrownBy(() -> lake.on("served.main.numbered", needsLineage))
+                    .hasMessageContaining("rename that column");
+        }
+        assertThat(lake.sql().column("SELECT _row_id FROM served.main.numbered"))
+                .containsExactly(8);
     }
 }

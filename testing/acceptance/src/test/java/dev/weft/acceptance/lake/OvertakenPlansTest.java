@@ -2,6 +2,7 @@ package dev.weft.acceptance.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.knownbugs.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,18 +51,8 @@ final class OvertakenPlansTest {
                 race.table(),
                 "CREATE TABLE # WITH (partitioning = ARRAY['a']) AS SELECT 1 a, 21 b, 31 c",
                 "INSERT INTO # VALUES (1, 22, 32)");
-        var looks = new AtomicInteger();
         // The first look is the analysis, and the second asks whether the table may be changed.
-        FaultyRelay.Rule overtake = (request, server) -> {
-            if (request.line().matches("GET .*(/tables/|prefix=iceberg%2F)planned_.*")
-                    && looks.incrementAndGet() == 2) {
-                lake.heal();
-                lake.on(race.table(), race.changes().split("; ", -1));
-            }
-            return server.call();
-        };
-        lake.service().follow(overtake);
-        lake.store().follow(overtake);
+        AtomicInteger looks = overtakeAt(2, race.table(), race.changes());
         lake.on(race.table(), race.write());
 
         assertThat(looks).hasValue(2);
@@ -71,6 +62,41 @@ final class OvertakenPlansTest {
 
     @Test
     @KnownBug(value = "some-overtaken-iceberg-writes-are-left-in-doubt", failsWith = "may or may not")
+    void anOvertakenDeletionOfAPartitionIsNotLeftInDoubt() {
+        List<String> changes = List.of(
+                "ALTER TABLE # ALTER COLUMN a SET DATA TYPE bigint",
+                "CREATE OR REPLACE TABLE # AS SELECT 'x' a, 5 b",
+                "CREATE OR REPLACE TABLE # AS SELECT 5 b");
+        for (String change : changes) {
+            String table = "served.main.planned_deletion" + changes.indexOf(change);
+            lake.on(table, "CREATE TABLE # WITH (partitioning = ARRAY['a']) AS SELECT 1 a, 5 b");
+            AtomicInteger looks = overtakeAt(2, table, change);
+            Throwable failure = catchThrowable(() -> lake.on(table, "DELETE FROM # WHERE a = 1"));
+
+            assertThat(looks).hasValue(2);
+            if (failure != null) {
+                assertThat(failure).hasMessageContaining("Nothing was changed");
+            }
+            assertThat(lake.sql().column("SELECT b FROM " + table)).hasSize(failure == null ? 0 : 1);
+        }
+    }
+
+    private AtomicInteger overtakeAt(int look, String table, String changes) {
+        var looks = new AtomicInteger();
+        FaultyRelay.Rule overtake = (request, server) -> {
+            if (request.line().matches("GET .*(/tables/|prefix=iceberg%2F)planned_.*")
+                    && looks.incrementAndGet() == look) {
+                lake.heal();
+                lake.on(table, changes.split("; ", -1));
+            }
+            return server.call();
+        };
+        lake.service().follow(overtake);
+        lake.store().follow(overtake);
+        return looks;
+    }
+
+    @Test
     void anUpdateThatANewFormatOvertakesSaysThatItChangedNothing() {
         var race = new Race(
                 "served.main.planned_format",

@@ -2,7 +2,6 @@ package dev.weft.acceptance.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -21,7 +20,6 @@ final class SortedWritesTest {
     }
 
     @Test
-    @KnownBug(value = "large-sorted-write-refuses-the-last-second-of-1969", failsWith = "without sorted_by")
     void parquetKeepsTheLastSecondOf1969() {
         checkIsKept("sorted_last", "1969-12-31 23:59:59.500000");
     }
@@ -31,11 +29,13 @@ final class SortedWritesTest {
         String table = "iceberg.main." + name;
         lake.on(table, """
                 CREATE TABLE # WITH (format = 'PARQUET', sorted_by = ARRAY['id']) AS
-                SELECT a * 100 + b id, TIMESTAMP '%s' t, rpad(CAST(a * 100 + b AS varchar), 1000, 'x') note
-                FROM UNNEST(sequence(1, 800)) p (a), UNNEST(sequence(1, 100)) q (b)
+                SELECT a * 100 + b id, t, ARRAY[with_timezone(t, 'UTC'), NULL] zoned, rpad(CAST(a * 100 + b AS varchar), 1000, 'x') note
+                FROM UNNEST(sequence(1, 800)) p (a), UNNEST(sequence(1, 100)) q (b), (VALUES TIMESTAMP '%s') r (t)
                 """.formatted(time));
 
         assertThat(lake.sql().column("SELECT DISTINCT CAST(t AS varchar) FROM " + table))
                 .containsExactly(time);
+        assertThat(lake.sql().column("SELECT DISTINCT array_join(zoned, ' ', 'none') FROM " + table))
+                .containsExactly(time + " UTC none");
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.sql.lake.iceberg;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
+import io.trino.plugin.iceberg.IcebergFileFormat;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.type.DecimalType;
@@ -40,7 +41,7 @@ public final class DefaultMends {
             long size,
             int spec,
             Object partitionData,
-            Object format,
+            IcebergFileFormat format,
             Schema schema,
             List<IcebergColumnHandle> columns,
             Object filter,
@@ -52,6 +53,9 @@ public final class DefaultMends {
             Object memory,
             Object decryption)
             throws Throwable {
+        if (format == IcebergFileFormat.AVRO) {
+            LineageMends.checkCanBeToldApart(schema, columns);
+        }
         List<Part> needed = columns.stream()
                 .flatMap(column -> Stream.ofNullable(schema.findField(column.getId()))
                         .flatMap(DefaultMends::withParts)

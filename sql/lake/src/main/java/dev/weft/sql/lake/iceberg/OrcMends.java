@@ -11,10 +11,12 @@ import com.google.common.reflect.Reflection;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.Overlay;
+import io.trino.orc.OrcColumn;
 import io.trino.orc.OrcReader;
 import io.trino.orc.metadata.CalendarKind;
 import io.trino.orc.metadata.OrcMetadataWriter;
 import io.trino.orc.reader.ColumnReader;
+import io.trino.plugin.hive.util.TempFileReader;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
@@ -27,7 +29,9 @@ import io.trino.spi.type.TimeZoneKey;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.Type;
 import java.lang.invoke.MethodHandle;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Cures for times before 1970 in ORC. Its writer rounds their seconds up, and its reader takes one off again if they are
@@ -40,18 +44,21 @@ public final class OrcMends {
     /** Whether the file that is being written is a table's. Any other is a sort's, for a table of any format, and only Trino reads it. */
     private static final ScopedValue<Boolean> OF_A_TABLE = ScopedValue.newInstance();
 
+    /** Whether the readers are being made for a sort's temporary file. */
+    private static final ScopedValue<Boolean> OF_A_SORT = ScopedValue.newInstance();
+
     private OrcMends() {}
 
     @Fault(
             is =
-                    "A time before 1970 whose fraction is below a millisecond is read a second early, if ORC's own library wrote it",
-            cure = "That second is added, by the file's writer",
+                    "A time before 1970 whose fraction is below a millisecond is read a second early, if ORC's own library wrote it. A run of wide rows after narrow ones is decoded at once",
+            cure = "That second is added, by the file's writer. Large stripes are read in small batches",
             test = "`OtherEnginesTest`")
     @Mend("orc/OrcReader.createRecordReader")
     public static Object openFile(
             MethodHandle original,
             OrcReader file,
-            Object columns,
+            List<OrcColumn> columns,
             Object types,
             Object layouts,
             boolean numbersRows,
@@ -69,7 +76,10 @@ public final class OrcMends {
                 .filter(writer ->
                         writer == OrcMetadataWriter.TRINO_WRITER_ID || writer == OrcMetadataWriter.PRESTO_WRITER_ID)
                 .isPresent();
-        return ScopedValue.where(OF_THE_LIBRARY, !isTrinos)
+        // A sort opens its file in a constructor, which no mend can wrap. Its handler of failures gives it away.
+        boolean isOfASort = failures.getClass().getNestHost() == TempFileReader.class;
+        Object rows = ScopedValue.where(OF_THE_LIBRARY, !isTrinos)
+                .where(OF_A_SORT, isOfASort)
                 .call(() -> original.invoke(
                         file,
                         columns,
@@ -84,6 +94,8 @@ public final class OrcMends {
                         batchRows,
                         failures,
                         fields));
+        PrivateFields.write(rows, "maxBatchSize", OrcBatches.rowsMax(file, columns));
+        return rows;
     }
 
     @Fault.SameAs("OrcMends.openFile")
@@ -92,12 +104,18 @@ public final class OrcMends {
             MethodHandle original, Type type, Object column, Object layout, Object memory, Object fields)
             throws Throwable {
         Object reader = original.invoke(type, column, layout, memory, fields);
-        if (!(type instanceof TimestampType times) || !OF_THE_LIBRARY.orElse(false)) {
-            return reader;
+        if (OF_A_SORT.orElse(false) && SortedTimes.areMoved(type)) {
+            return changing(reader, read -> SortedTimes.fromFile(type, read));
         }
+        return type instanceof TimestampType times && OF_THE_LIBRARY.orElse(false)
+                ? changing(reader, read -> restoreSeconds(times, read))
+                : reader;
+    }
+
+    private static ColumnReader changing(Object reader, UnaryOperator<Block> change) {
         return Reflection.newProxy(ColumnReader.class, (_, method, arguments) -> {
             Object result = Overlay.call(reader, method, arguments);
-            return result instanceof Block read ? restoreSeconds(times, read) : result;
+            return result instanceof Block read ? change.apply(read) : result;
         });
     }
 
@@ -134,8 +152,7 @@ public final class OrcMends {
     }
 
     private static boolean wouldMove(LongTimestamp time) {
-        return isInLastSecond(time.getEpochMicros(), MICROSECONDS_PER_SECOND)
-                || (isDisputed(time) && OF_A_TABLE.orElse(false));
+        return isInLastSecond(time.getEpochMicros(), MICROSECONDS_PER_SECOND) || isDisputed(time);
     }
 
     /** Iceberg's own reader moves the days of a file that names the Gregorian calendar to the Julian one, and leaves all others as they are. */
@@ -178,29 +195,31 @@ public final class OrcMends {
     @Fault(
             is =
                     "A time within the last second of 1969 is stored as one of 1970. Other engines read an earlier one a second late, if its fraction is below a millisecond",
-            cure = "It is refused",
+            cure = "A table of ORC refuses it. A sort's temporary files hold it a second early",
             test = "`IcebergFiltersTest`")
     @Mend("orc/writer/TimestampColumnWriter.writeTimestampMicros")
     public static void writeMicros(MethodHandle original, Object writer, Block times) throws Throwable {
-        refuse(times, position -> wouldMove(timeAt(TIMESTAMP_MICROS, times, position)));
-        original.invoke(writer, times);
+        Block stored =
+                storable(TIMESTAMP_MICROS, times, position -> wouldMove(timeAt(TIMESTAMP_MICROS, times, position)));
+        original.invoke(writer, stored);
     }
 
     @Fault.SameAs("OrcMends.writeMicros")
     @Mend("orc/writer/TimestampColumnWriter.writeTimestampNanos")
     public static void writeNanos(MethodHandle original, Object writer, Block times) throws Throwable {
-        refuse(times, position -> wouldMove(timeAt(TIMESTAMP_NANOS, times, position)));
-        original.invoke(writer, times);
+        Block stored =
+                storable(TIMESTAMP_NANOS, times, position -> wouldMove(timeAt(TIMESTAMP_NANOS, times, position)));
+        original.invoke(writer, stored);
     }
 
     @Fault.SameAs("OrcMends.writeMicros")
     @Mend("orc/writer/TimestampColumnWriter.writeInstantLong")
     public static void writeInstants(MethodHandle original, Object writer, Block times) throws Throwable {
-        refuse(times, position -> {
+        Block stored = storable(TIMESTAMP_TZ_NANOS, times, position -> {
             var time = (LongTimestampWithTimeZone) TIMESTAMP_TZ_NANOS.getObject(times, position);
             return isInLastSecond(time.getEpochMillis(), MILLISECONDS_PER_SECOND);
         });
-        original.invoke(writer, times);
+        original.invoke(writer, stored);
     }
 
     @Fault.SameAs("OrcMends.writeMicros")
@@ -214,15 +233,17 @@ public final class OrcMends {
         return -unitsPerSecond < units && units < 0;
     }
 
-    private static void refuse(Block times, IntPredicate wouldMove) {
+    private static Block storable(Type type, Block times, IntPredicate wouldMove) {
+        if (!OF_A_TABLE.orElse(false)) {
+            return SortedTimes.toFile(type, times);
+        }
         for (int position = 0; position < times.getPositionCount(); position++) {
             if (!times.isNull(position) && wouldMove.test(position)) {
                 throw new TrinoException(
                         StandardErrorCode.NOT_SUPPORTED,
-                        !OF_A_TABLE.orElse(false)
-                                ? "A large write cannot sort rows that have a time within the last second of 1969; write them without sorted_by"
-                                : "ORC cannot hold a time within the last second of 1969, or an earlier one without a zone whose fraction is below a millisecond; use the format PARQUET");
+                        "ORC cannot hold a time within the last second of 1969, or an earlier one without a zone whose fraction is below a millisecond; use the format PARQUET");
             }
         }
+        return times;
     }
 }

@@ -210,7 +210,8 @@ public final class SchemaMends {
     public static void catchUp(MethodHandle original, BaseTransaction write, TableOperations table) throws Throwable {
         TableMetadata before = write.startMetadata();
         try {
-            original.invoke(write, table);
+            OvertakenWrites.prepare(
+                    before.schema(), before.formatVersion(), write::startMetadata, () -> original.invoke(write, table));
         } finally {
             // The newer table is known only now, and a misfit explains any other failure.
             checkFits(

@@ -84,6 +84,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "ExpiryMends",
             "FieldMends",
             "IcebergMends",
+            "LineageMends",
             "NamingMends",
             "OrcMends",
             "ReplacementMends",
