@@ -20,3 +20,14 @@ The two ran in turn, three times each, on eight cores of an EPYC machine that di
 
 Appends, lookups and scans cost what they did. Both medians of training are 12 to 13% lower, and just outside the old range. We know of no fix that should do that, and runs of half a minute
 differ by as much among themselves, so it is neither shown nor ruled out. The rate of `analysts` was badly chosen: it overloaded both builds, and says nothing of their latencies.
+
+## ae213a6a against 377fade0
+
+To settle that, `weft bench desk --seconds 90 --seed 1` ran in the same way.
+
+| Samples a second | 377fade0 | ae213a6a |
+|---|---|---|
+| Steady | 2,918, 2,961, 3,281 | 3,364, 3,054, 3,349 |
+| The whole statement | 2,313, 2,488, 2,966 | 3,080, 2,703, 3,111 |
+
+The ranges overlap, and the loss did not show again. Lookups were not timed.

@@ -405,3 +405,16 @@ Nobody else has checked the two rules that were loosened. The checker's full dis
 | 607 | 5 / 3 | as 304 | 10: the sequence before lead 1, twice | 11,974 | drains ended in 138 and 134 s. TIMES_TRUE broken by dates given while all clocks were wrong; the rule now excuses those |
 | 708 | 5 / 3 | races, allotments, lives, losses, sundries, watch | 25: full disks, two recoveries, power, a split, a drain | 10,378 | held. The table that `weft recover` named was one whose files the load had deleted |
 | 809 | 5 / 3 | oracles, guards, rights, quests, watch | 8: long kills, a long cut, full disks | 7,014 | held |
+
+## All outside scripts, on ae213a6a
+
+The developers ran them once, on a busy machine.
+
+| Scripts | Hold | The others |
+|---|--:|---|
+| The 132 of 377fade0 | 132 | |
+| The 162 of ad0d0f4c | 157 | H4 is [open](bugs/restart-with-a-gateway-down-stops-the-catalog.md). B14 and F3 stop at newer defaults, as before. B21 and H5 are newly undecided |
+| The 19 cases | 18 | Case 09 stops at a newer default, as before |
+
+- **B21** recovers beside a frozen gateway, which `weft recover` now refuses (Q5). A copy that also cuts that gateway off during the recovery holds. Our first two tries of it were refused too, because they cut off only the gateway's port for clients.
+- **H5** waits for a job that has committed and then stalls in a scan of held-out rows. The job now scans those rows while it samples, so it stalls before it trains; we did not trace which fix moved that scan. A copy that accepts this stall holds, and the stop took under a second.

@@ -4,7 +4,7 @@
 - **Class:** WRONG
 - **State:** fixed
 - **Found by:** the outside check of ad0d0f4c
-- **Reproduction:** B21, which holds now
+- **Reproduction:** B21, which holds [if the frozen gateway is also cut off](../promise-checks.md#all-outside-scripts-on-ae213a6a)
 - **Test:** `CatalogRecoveryTest.aGatewayThatMissedARecoveryNeverShowsItsHistoryAndRejoins`
 
 **How it showed.** It showed changes that had been given up, and missed confirmed ones, until the new log had passed its own.

@@ -4,7 +4,7 @@
 - **Class:** HANG
 - **State:** fixed
 - **Found by:** the outside check of ad0d0f4c
-- **Reproduction:** H5, which holds now
+- **Reproduction:** H5, which holds [if it accepts an earlier stall](../promise-checks.md#all-outside-scripts-on-ae213a6a)
 - **Test:** `StuckWorkTest.aStopEndsAJobWhoseScanForHeldOutRowsNeverEnds`, `JobEndingTest.aStopWaitsForScoringButNotForALongScanOrAStandstill`
 
 **How it showed.** The job stayed stalled after the stop, and its model could not be dropped or altered.
