@@ -418,3 +418,23 @@ The developers ran them once, on a busy machine.
 
 - **B21** recovers beside a frozen gateway, which `weft recover` now refuses (Q5). A copy that also cuts that gateway off during the recovery holds. Our first two tries of it were refused too, because they cut off only the gateway's port for clients.
 - **H5** waits for a job that has committed and then stalls in a scan of held-out rows. The job now scans those rows while it samples, so it stalls before it trains; we did not trace which fix moved that scan. A copy that accepts this stall holds, and the stop took under a second.
+
+## Three independent tests of ae213a6a
+
+All three ran out of time, and most of their finds were shown only once. Each find has [its file](bugs/README.md).
+
+| Part | What held | Finds | Not tried |
+|---|---|--:|---|
+| An operator's acts, with the outside checker | Seed 9101: five gateways and three workers, 15 faults and 25,994 statements in ten minutes, with moved gateways, a drain, swapped folders and two nearly full disks. 37 of 47 rules held, and the rest had nothing to judge | 0 | One gateway with five workers, a recovery of two branches, S3, whole restores, damaged backups |
+| Accounts and clients | 978 confirmed writes of six sessions, beside changes of the schema and two pauses; 13 staged races | 5 | JDBC and Python, lost replies, `weft unload` |
+| The life of a model | 147 steps through ten kills and pauses, bit for bit; exports and imports | 5 | Schedules, stops, partitions, lost disks, 8 bits |
+
+Nobody has followed these leads:
+
+- If two branches each have a confirmed entry that the other lacks, `Survivors.of` has no contenders and refuses nothing.
+- If all indexes of a target are damaged, another cluster's backup may need no `--replace`. An expiry does not check the files of the backups that it keeps.
+- `BackupContents` looks for a lost version only in the latest sound backup.
+- `predict` in the `DEFINE` of `MATCH_RECOGNIZE` threw an `UnsupportedOperationException`.
+- A refitted model's export was refused by a model made from its own `SHOW CREATE MODEL`.
+- Of two CSV files that were joined, the second's header, in another order, was loaded as a row.
+- Draining a dead gateway and starting its successor took 132 and 141 s.
