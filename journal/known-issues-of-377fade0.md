@@ -27,8 +27,8 @@ Those that are open or unsettled have not got there yet.
 | N20 | fixed | `DamagedTablesTest.aFileOfParquetThatIsReplacedDuringAStatementFailsIt`. Not noticed: a new time within a second of the old, or a scan that LIMIT ends early |
 | N21 | fixed | A new table always gets the note: `LoadTest.theFirstLineIsTheHeaderAndIsShownUnlessTheUserConfirmsIt` |
 | N22 | limit | `1.250` alone between commas is byte for byte what an unload of a decimal writes; unchanged. A second reader found this very case in docs/guarantees.md, and P207 holds only as far as the file shows the meaning |
-| N23 | unsettled | Traced on nine tables: the large errors came where a value lies beyond the bounds and the label follows it (journal/unseen-and-wild-values.md). That half is a limit of docs/training-data.md. But a second reader found that the page says without exception that a wild label is skipped, while four or more different ones are trained on |
-| N24 | fixed | With an id: `VerdictsTest.aCategoryThatOnlyHeldOutIdsHaveIsScoredAsAnUnknownOne`. Without one, for the label, and for categories of over 8,192 values, all rows are still fitted. docs/nightly-training.md states only the first of those three |
+| N23 | fixed | `ScalingFitterTest.severalDifferentAbsurdLabelsAreWild`, for up to nine labels or one in a thousand, from about 5,000 ranges away. A label that follows a feature beyond its bounds remains a limit |
+| N24 | fixed | `VerdictsTest.aCategoryThatOnlyHeldOutIdsHaveIsScoredAsAnUnknownOne`, `VerdictsTest.soIsSuchATermAmongMoreThanASurveyCounts`. The label, and models without an id, are fitted to all rows as documented; see journal/bugs/common-terms-of-held-out-ids-kept-random-weights.md |
 | N25 | fixed | VerdictsTest.aTransformThatNewTypesAlterNeedsARefit |
 | N26 | limit | By reading: docs/embeddings.md gives the odds and the remedy. P72 promises separate vectors only to numbers |
 | N27 | limit | By reading. Clones and imports of withheld versions are now kept out (`VerdictsTest`). A second reader found the three margins, the constant, no judging without a holdout and the unjudged checkpoint in docs/versions.md and docs/guarantees.md, within P184 and the changed P79 |
@@ -52,7 +52,7 @@ Those that are open or unsettled have not got there yet.
 | N45 | fixed | RejoinRuleTest.anEmptyPanelThatWasNeverCommittedKeepsNoRestartFromTheWitness. If the worker has restarted too, the stop is needed |
 | N46 | fixed | CatalogRecoveryTest.gatewaysThatHaveMovedAreRecoveredFromTheOneDiskThatIsLeft |
 | N47 | open | Not of Q10's kind: Ratis syncs each vote itself. No fix tried |
-| N48 | open | No fix tried; its bug file notes a design that may work |
+| N48 | open | journal/losses-without-a-fix.md, "The fourth reading", argues that no fix covers every run. It has had no second reader |
 | N49 | open | Read, and no fix was tried |
 | N50 | limit | By reading: docs/cluster.md and docs/limits.md state the stop, and P155 promises it. It prevents a loss, since those who are left cannot rule out that one of them was resumed. Since 377fade0 there is a further stop; see N84 |
 | N51 | fixed | The error names the remedies (StoreNodeTest.aWriteThatOnlyStandInsCouldTakeSaysWhatToDo); the refusal prevents a loss |
@@ -70,7 +70,7 @@ Those that are open or unsettled have not got there yet.
 | N63 | fixed | `CacheMendsTest` |
 | N64 | open | Not tried again: with a password alone, her request cannot be told from a lucky guess (its bug file) |
 | N65 | open | A format-1 backup has the same records for a narrowed view and an untouched one, so it stays closed |
-| N66 | open | Read only; its `@KnownBug` stays. Cause: `StripeReader` sums average value sizes as if each array had one element, and ORC's statistics give no widest row |
+| N66 | fixed | `WideForeignRowsTest.soIsOneInAFileOfOrc`. Large files of deletions were not tried |
 | N67 | fixed | `ArchiveWriterTest.aNoticeThatStaysHindersNoBackupUnlessBothNamesOfAFileAreInDanger`; the file is saved under a spare name |
 | N68 | open | Not run: it needs 400 and 1,000 nodes. Checks keep off sick nodes, which has only CheckDealerTest |
 | N69 | unsettled | Not run, since one machine cannot hold 40 TB. P246 and README.md say that it has not been run, but no page of docs/ does. It is a gap in the evidence, and no known fault |
@@ -82,16 +82,16 @@ Those that are open or unsettled have not got there yet.
 | N75 | fixed | The misleading error of a long row pattern: HostileClientsTest.aRowPatternThatOverflowsTheStackIsBlamed. Nine patterns ended no node |
 | N76 | fixed | `StoreNodeTest.aWriteOnNodesWithoutTheirDisksGetsACopyOnOneWhoseDiskWasReplacedLongAgo`, `ArchiveWriterTest.aRestoreFindsTheOneNodeThatCanDoIt`. By reading; a second reader did not search for rarer ones |
 | N77 | as strict | The verdict in journal/small-groups.md, by someone who traced seed 31001083 again |
-| N78 | weaker | Narrowly, and not made as strict as it was. The notice must stay, since its writer may only be paused, so `StoreBackups.checkHealed` still allows it. By reading, it allows only a former member's, and demands that a backup succeeds beside it (N67) |
+| N78 | weaker | A former member's notice must stay, since its writer may only be paused (`ArchiveWriterTest.aBackupOutlastsTheDeletionOfItsFileByAPausedWriter`). A spare now passes only if a notice named its file |
 | N79 | as strict | A second reader read the repair 559def97. It only adds a way to forget a strike, so it can only take excuses away, and it covers the condition of da1bed04. The excuse during a move still needs a retention, a strike on every holder and a kept copy |
-| N80 | weaker | Slightly, and the gap is not closed: `VersionFiles` has not changed since e371d805. By the earlier readings, a file that was named once and then collected still excuses growth |
+| N80 | fixed | `VersionFilesTest.aFileThatWasCollectedExplainsNothing`. No night has run with it |
 | N81 | as strict | The verdict in journal/testing.md: the window is as wide, and the old pace would fail it |
 | N82 | as strict | A second reader read b2741b37. The test now demands the log's line that a step for its own table got no answer from the paused worker's port, which proves what the second attempt did. It also checks more files and rows |
 | N83 | as strict | By reading: `0s` is stricter about losses, and `DurabilityTest` has its day. `weft faults --history` runs with a day (seed 810802 held), but without the faults that fill several disks, and `SPACE_RETURNS` then judges nothing. Its default is still `0s` |
 | N84 | weaker | By a second reader's reading of 709f1561: it no longer demands service after a gateway and two of three workers die in turn. That follows P155 on purpose, and the new case demands the stop and its end. Since then 0fe4a632 has weakened `allGatewaysNeedNoWitness` too: the gateways restart in turn, as together they now wait for half the workers, which breaks P94 to mend N4 |
-| N85 | weaker | By reading, the objection is still not met: `UpgradeTest` only trains `classifier` again, and compares no bits of that copy, also for 377fade0. Deleting `OlderJobTest` follows the narrowed P6 |
+| N85 | weaker | Comparing the bits of `classifier` again was tried. They differ for all four releases, 377fade0 included, and the cause was not traced |
 | N86 | as strict | Not read again. journal/wrong-by-default.md records someone else's check, and that `DrainedLeaderTest`, first found slightly weaker, now sends one `TRAIN` as its script does |
-| N87 | weaker | Narrowly, by a second reader's reading of `_once` in stories.py; the earlier form was never committed. It rightly retries that one documented refusal, and checks that nothing changed. But the loop has no deadline, so a refit that stays refused hangs the run, or passes once a later fault frees it |
+| N87 | fixed | `_once` in stories.py has the deadline of `insist`. That checker has not been run since |
 | N88 | as strict | By a second reader's reading of 545ae7ba: the plant still strips all conditions, now from the `Jobs.commit` that the driver calls, and `catchesPlantedBugs` fails unless it breaks promise 3. journal/testing.md finds `FeedFaultsTest` stricter, but for its lost clone to 8 bits |
 | N89 | limit | The four files can no longer be identified. In one new run, wiping two of four disks seconds after a TRAIN lost six files, all of the model that had two copies; the table was whole. A second reader found that in docs/storage.md, within P87 |
 | N90 | fixed | OwedLinesTest, TroubledNodesTest.theAuditLogOutlivesItsGatewaysProcessAndDisk, for a killed gateway. A power cut can still take the last lines; lost clients were only reasoned about |

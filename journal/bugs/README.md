@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 779, 752 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 784, 757 are fixed and 27 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -338,6 +338,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | LOSS | [Replacing a model took away its tagged versions, grants and schedule without a word](replacing-a-model-dropped-its-tags.md) |  | fixed |
 | WRONG | [A class moved after a restore and a refit, and refits passed the limit of classes](a-class-moved-after-a-restore.md) | T4, V12 | fixed |
+| WRONG | [After a refit that added a column, a night whose label had leaked into an old one was published](a-new-column-excused-a-leak-into-an-old-one.md) |  | fixed |
 | WRONG | [A refit that added a column let a night with wrong labels be published](a-new-column-excused-wrong-labels.md) |  | fixed |
 | WRONG | [A refit left a date or a vector constant, and removed the warning](a-refit-left-constant-inputs-dead.md) | T7 | fixed |
 | WRONG | [A refit before `TRAIN` let a corrupt night be published](a-refit-let-a-corrupt-night-be-published.md) | T1 | fixed |
@@ -373,6 +374,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A source with map_agg gave other weights on every run](map-agg-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [A source's mean of intervals depended on the order of its rows](mean-of-intervals-depended-on-the-order-of-rows.md) |  | fixed |
 | WRONG | [`evaluate` made a partition of no rows, and `feature_importance` gave NaN for rows without weight](measures-of-no-rows-gave-a-row.md) |  | fixed |
+| WRONG | [A model without a label was promoted to a classifier](model-without-a-label-was-promoted-to-a-classifier.md) |  | fixed |
 | WRONG | [A source with a NEAREST join gave other weights on every run](nearest-join-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [That a number was NULL could not be learned](null-number-could-not-be-learned.md) |  | fixed |
 | WRONG | [Numbers became keys or classes in silence](numbers-became-keys-or-classes-in-silence.md) |  | fixed |
@@ -417,6 +419,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A clone of a version that was out of reach did not say that it can be retried](clone-of-a-version-out-of-reach-gave-no-advice.md) |  | fixed |
 | PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
 | PROMISE | [A model with rows that repeat and a column named `$hash` could not be trained](column-named-hash-stopped-the-numbering-of-copies.md) |  | fixed |
+| PROMISE | [A comment on a source table resets early stopping](comment-resets-early-stopping.md) |  | **open** |
 | PROMISE | [Copies of a row could change sides of a holdout when other rows began or ceased to repeat](copies-change-sides-when-other-rows-repeat.md) |  | fixed |
 | PROMISE | [Whether a job diverged depended on where its commits fell](divergence-depended-on-the-commits.md) | F12 | fixed |
 | PROMISE | [A job whose first iterations had far wider examples than the later ones was accepted, and then ran out of memory](early-iteration-with-wide-examples-ran-out-of-memory.md) |  | fixed |
@@ -426,6 +429,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [JDBC's `executeUpdate` threw after `CREATE MODEL` or `TRAIN` had taken effect](jdbc-update-failed-after-training.md) | H7 | fixed |
 | PROMISE | [A job that ran across the upgrade went on without a word if a mended fault of the SQL engine had changed its rows](job-across-an-upgrade-mixes-mended-rows.md) |  | fixed |
 | PROMISE | [A job failed at its first check of the held-out rows, for want of memory that it held itself](job-held-the-memory-of-its-own-check.md) |  | fixed |
+| PROMISE | [A job that moves no weight can be published](job-that-moves-no-weight-can-be-published.md) |  | **open** |
 | PROMISE | [NULL labels among the rows that a condition held out withheld every night](late-labels-in-a-holdout-withheld-every-night.md) |  | fixed |
 | PROMISE | [A limit came after scoring unless every column was selected](limit-came-after-scoring.md) |  | fixed |
 | PROMISE | [`CREATE MODEL` does not find a column whose name has an `İ`](model-does-not-find-a-dotted-capital-i.md) |  | **open** |
@@ -439,6 +443,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
+| PROMISE | [A refit overlooks an id or a column that its new query derives otherwise](refit-overlooks-what-its-query-derives-otherwise.md) |  | **open** |
 | PROMISE | [`TRAIN` is refused when a column's new type changes only the rounding of a derived vector](rounding-of-a-vector-refuses-training.md) |  | fixed |
 | PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | fixed |
 | PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |
@@ -579,7 +584,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [A Parquet file with a large footer ended nodes, or was called damaged](large-footers-ended-nodes.md) | W9, W10 | fixed |
 | CRASH | [A load whose rows left out their fields ended every node](omitted-fields-of-a-load-ended-nodes.md) |  | fixed |
 | PROMISE | [An array of PostgreSQL with a word such as `lovin'` was refused](apostrophe-in-an-array-was-refused.md) |  | fixed |
-| PROMISE | [A column named `_row_id` cannot be read from an Iceberg table of Avro](avro-column-named-row-id-cannot-be-read.md) |  | **open** |
+| PROMISE | [A column named `_row_id` cannot be read from an Iceberg table of Avro](avro-column-named-row-id-cannot-be-read.md) |  | fixed |
 | PROMISE | [A backup sent its files to S3 without a checksum](backup-sent-no-checksum.md) |  | fixed |
 | PROMISE | [A backup to an address of S3 was confirmed, and lay in a local folder](backup-to-an-address-landed-in-a-local-folder.md) |  | fixed |
 | PROMISE | [After a restore had broken off, the cluster refused every other backup for good](broken-restore-blocked-other-backups.md) | E31 | fixed |
@@ -595,7 +600,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A field named like "price (eur)" made a Parquet table unreadable, and an Iceberg copy report a failure after making its table](field-names-broke-attached-tables.md) | E30 | fixed |
 | PROMISE | [An IN of texts failed once an Iceberg table had a partition of NULL](iceberg-list-failed-beside-the-partition-of-null.md) |  | fixed |
 | PROMISE | [A join on a field by which an Iceberg table is bucketed failed with a Java error](join-on-a-bucketed-field-failed.md) |  | fixed |
-| PROMISE | [A large write to a sorted Iceberg table refuses a time within the last second of 1969](large-sorted-write-refuses-the-last-second-of-1969.md) |  | **open** |
+| PROMISE | [A large write to a sorted Iceberg table refuses a time within the last second of 1969](large-sorted-write-refuses-the-last-second-of-1969.md) |  | fixed |
 | PROMISE | [The name of a later partition kept an old Iceberg version from being read](later-partition-kept-an-old-iceberg-version-from-being-read.md) |  | fixed |
 | PROMISE | [weft load refused many files that weft unload had written](load-refused-what-unload-wrote.md) | E16 | fixed |
 | PROMISE | [A lost race on an Iceberg table did not say that nothing was changed](lost-race-on-iceberg-was-no-conflict.md) |  | fixed |
@@ -809,7 +814,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [One user's kept jobs and checkpoints filled the catalog, so that nobody could write](kept-jobs-filled-the-catalog.md) | G21 | fixed |
 | PROMISE | [A file of Parquet was refused because one of its lists was long, and one of its texts](long-list-beside-a-long-text-was-refused.md) |  | fixed |
 | PROMISE | [A long row pattern failed as if its node had](long-row-pattern-blamed-a-node.md) |  | fixed |
-| PROMISE | [Picking one row from an Iceberg table of ORC can fail for memory](lookup-of-a-wide-row-of-orc-fails.md) |  | **open** |
+| PROMISE | [Picking one row from an Iceberg table of ORC can fail for memory](lookup-of-a-wide-row-of-orc-fails.md) |  | fixed |
 | PROMISE | [A node kept the memory of its largest share of a job](node-keeps-the-memory-of-its-largest-share.md) |  | fixed |
 | PROMISE | [One idle statement could hold all the memory for long statements, and keep even `admin` out](one-user-held-the-memory-for-long-statements.md) | G17 | fixed |
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
