@@ -421,7 +421,7 @@ The developers ran them once, on a busy machine.
 
 ## Three independent tests of ae213a6a
 
-All three ran out of time, and most of their finds were shown only once. Each find has [its file](bugs/README.md).
+All three ran out of time, and most of their finds were shown only once.
 
 | Part | What held | Finds | Not tried |
 |---|---|--:|---|
@@ -438,3 +438,6 @@ Nobody has followed these leads:
 - A refitted model's export was refused by a model made from its own `SHOW CREATE MODEL`.
 - Of two CSV files that were joined, the second's header, in another order, was loaded as a row.
 - Draining a dead gateway and starting its successor took 132 and 141 s.
+
+The finds on accounts, and three more from an independent test of the views' fix, are open. Their files and tests are in two patches that have had no full run of the suite, and are not applied:
+[replaced views](patches/replaced-view-changes-owner.patch) and [moved columns](patches/view-with-moved-columns-is-stale.patch).
