@@ -382,3 +382,7 @@ It now runs those 20 and 80 more, with the same assertions, and counts 23 takeov
 
 It ran on a busy machine, with the fixes to spares, connections and scratch, of which the last has since been taken back. It failed, since one gateway's memory grew by 551 kB a minute; the other's grew by 278.
 Threads, open files and disks kept their limits, and no answer was wrong.
+
+## The eighth night
+
+It ran on a busy machine, on ae213a6a with the fixes to scratch and to the pool's pages. It failed: one gateway's memory grew by 1,600 kB a minute, while the other's fell by 49. Threads, open files and disks kept their limits.
