@@ -128,14 +128,22 @@ public record Rights(
      * rights.
      */
     public static void claim(Transaction.Builder change, String object, String maker, Snapshot seen) {
+        claim(change, object, maker, seen, /* runsAsMaker= */ false);
+    }
+
+    /** Claims an object. If it runs with its maker's rights it passes to the maker, or its old owner could use those. */
+    public static void claim(
+            Transaction.Builder change, String object, String maker, Snapshot seen, boolean runsAsMaker) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         if (change.snapshot().get(object).isEmpty()) {
             change.put(key(object), fresh(maker, change.snapshot()).withIdentity(Identity.of(SourceId.fresh())));
         } else {
             Rights old = of(change.snapshot(), object);
-            Rights replaced = old.withIdentity(old.identity
+            Identity identity = old.identity
                     .map(was -> new Identity(was.id.replaced(), was.copy, was.originals))
-                    .orElseGet(() -> Identity.of(SourceId.fresh())));
+                    .orElseGet(() -> Identity.of(SourceId.fresh()));
+            Optional<String> owner = runsAsMaker && !old.isOwnedBy(maker) ? Optional.of(maker) : old.owner;
+            var replaced = new Rights(FORMAT, owner, old.since, old.grants, old.contentSince, Optional.of(identity));
             change.requireUnchanged(key(object)).put(key(object), replaced);
         }
     }
