@@ -158,16 +158,18 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             throw WeftError.ofCommand(e);
         }
         administer(scope, action, change -> {
-            if (!ifNotExists
-                    || Accounts.find(change.snapshot(), account.name(), account.kind())
-                            .isEmpty()) {
-                Accounts.create(change, account);
+            boolean isNew = Accounts.find(change.snapshot(), account.name(), account.kind())
+                    .isEmpty();
+            if (isNew) {
                 requireNoViewRunsAs(change.snapshot(), account.name());
+            }
+            if (isNew || !ifNotExists) {
+                Accounts.create(change, account);
             }
         });
     }
 
-    /** A view runs with the rights of whoever last replaced it, who need not own it. Those must not become a new user's. */
+    /** A view runs with the rights of whoever last replaced it, who in older stores need not own it. Those must not become a new user's. */
     private static void requireNoViewRunsAs(Snapshot snapshot, String name) {
         if (!Accounts.isFormerUser(snapshot, name)) {
             return;
