@@ -13,6 +13,6 @@
 
 **Fix.** One mechanism replaces both: `ViewMends` hides from a view's query every column that a table, view or table function has gained since. `CREATE VIEW` notes their columns in a comment at the end of the stored text, which listings leave out. A view without a note, of an earlier release or another engine, has them deduced from its result by `DeducedSources`. The migration cannot note them, since it can reach no attached catalog and run no earlier release's functions.
 
-**Cost.** A stored view is longer by its sources' column names, and other engines see that comment in an attached catalog. Where the result of a view without a note does not tell, or a source has also lost a column, the view behaves as in 377fade0. A row that gains a field has changed its type, and still makes `t.r.*` stale.
+**Cost.** A stored view is longer by its sources' column names, and other engines see that comment in an attached catalog. Where the result of a view without a note does not tell, the view behaves as in 377fade0. A row that gains a field has changed its type, and still makes `t.r.*` stale.
 
 The script's new cases were not run without the fix.

@@ -100,3 +100,48 @@ SELECT * FROM among, excluded, above;
 SELECT regexp_replace(view_definition, '\s+', '_') AS text FROM information_schema.views WHERE table_schema = current_schema AND table_name = 'beneath';
 > text
 > SELECT_b_,_k_FROM_r_
+
+-- A new column does not take the place of an outer one, even if its table has also lost a column.
+CREATE TABLE shops AS SELECT * FROM (VALUES (1, 'north'), (2, 'south')) t (id, region);
+> changed: 2
+CREATE TABLE permits AS SELECT 'north' AS allowed, 0 AS unused;
+> changed: 1
+CREATE VIEW permitted AS SELECT id FROM shops WHERE EXISTS (SELECT * FROM permits WHERE allowed = region);
+ALTER TABLE permits ADD COLUMN region varchar;
+UPDATE permits SET region = 'north';
+> changed: 1
+TABLE permitted;
+> id
+> 1
+ALTER TABLE permits DROP COLUMN unused;
+TABLE permitted;
+> id
+> 1
+
+-- Columns that change places make a view stale only if it takes them by their places.
+CREATE TABLE sales AS SELECT 200 AS net, 38 AS tax;
+> changed: 1
+CREATE VIEW by_branch AS SELECT 100 AS net, 19 AS tax UNION ALL SELECT * FROM sales;
+CREATE VIEW by_alias AS SELECT p FROM sales s (p, q);
+CREATE VIEW by_number AS SELECT net FROM (SELECT * FROM sales ORDER BY 1 LIMIT 1);
+CREATE VIEW by_row AS WITH w AS (TABLE sales) SELECT (200, 38) IN (TABLE w) AS found;
+CREATE VIEW by_name AS WITH w AS (SELECT * FROM sales) SELECT r.*, net FROM r, w;
+CREATE OR REPLACE TABLE sales AS SELECT tax, net FROM sales;
+> changed: 1
+SELECT * FROM by_branch;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_branch': it is stale, since columns of sales were dropped, renamed or reordered; replace the view
+SELECT * FROM by_alias;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_alias': it is stale, since columns of sales were dropped, renamed or reordered; replace the view
+SELECT * FROM by_number;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_number': it is stale, since columns of sales were dropped, renamed or reordered; replace the view
+SELECT * FROM by_row;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_row': it is stale, since columns of w were dropped, renamed or reordered; replace the view
+TABLE by_name;
+> k | b | net
+> 1 | 20 | 200
+
+-- A view beneath another may gain a column of any type, at any place.
+CREATE OR REPLACE VIEW beneath AS SELECT 'new' AS label, k FROM r;
+TABLE above;
+> k
+> 1

@@ -2,6 +2,7 @@ package dev.weft.acceptance.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
@@ -38,6 +39,22 @@ final class UnusualStatementsTest {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("far_apart")) {
             assertThat(sql.doubleValue("SELECT stddev_pop(x) FROM (VALUES 1e200, -1e200) t(x)"))
                     .isBetween(0.999e200, 1.001e200);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "view-takes-an-outer-column-for-a-lost-one", failsWith = "the view that lost a column")
+    void aViewIsStaleOnceItsSubqueryHasLostAColumn() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("lost_inner_column")) {
+            sql.execute("CREATE TABLE shops AS SELECT * FROM (VALUES 1, 2) t(id)");
+            sql.execute("CREATE TABLE permits AS SELECT 1 AS id");
+            sql.execute(
+                    "CREATE VIEW permitted AS SELECT id FROM shops WHERE EXISTS (SELECT 1 FROM permits WHERE id = shops.id)");
+            sql.execute("ALTER TABLE permits RENAME COLUMN id TO shop");
+
+            assertThat(catchThrowable(() -> sql.rows("TABLE permitted")))
+                    .as("the view that lost a column")
+                    .hasMessageContaining("stale");
         }
     }
 

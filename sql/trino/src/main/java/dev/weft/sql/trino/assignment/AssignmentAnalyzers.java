@@ -99,12 +99,12 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
 
     /** A view keeps the types that it was created with, and Trino casts to them whatever its tables hold by now. */
     private void checkView(Analysis analysis, Table view, Query query) {
-        List<Field> declared = List.copyOf(analysis.getOutputDescriptor(view).getVisibleFields());
+        List<Field> declared = List.copyOf(analysis.getOutputDescriptor(view).getAllFields());
         List<Field> actual = List.copyOf(analysis.getOutputDescriptor(query).getVisibleFields());
         for (int column = 0; column < declared.size(); column++) {
             Type from = actual.get(column).getType();
             Type to = declared.get(column).getType();
-            if (!keepsEveryValue(from, to)) {
+            if (!declared.get(column).isHidden() && !keepsEveryValue(from, to)) {
                 throw new TrinoException(
                         VIEW_IS_STALE,
                         "Column '%s' of view '%s' is %s, but its query now gives %s; replace the view"

@@ -123,7 +123,7 @@ final class DeducedSources implements ViewSources {
         return ofAll.subList(place, place + width);
     }
 
-    private static Stream<AllColumns> starsOf(QuerySpecification select) {
+    static Stream<AllColumns> starsOf(QuerySpecification select) {
         return select.getSelect().getSelectItems().stream()
                 .filter(AllColumns.class::isInstance)
                 .map(AllColumns.class::cast);
@@ -131,12 +131,13 @@ final class DeducedSources implements ViewSources {
 
     /** The relations whose columns a query hands on under their own names. */
     private static Stream<Relation> underStars(QuerySpecification select) {
+        return starsOf(select).filter(star -> star.getAliases().isEmpty()).flatMap(star -> under(star, select));
+    }
+
+    static Stream<Relation> under(AllColumns star, QuerySpecification select) {
         return select.getFrom().stream()
-                .flatMap(from -> starsOf(select)
-                        .filter(star -> star.getAliases().isEmpty())
-                        .flatMap(star -> star.getTarget()
-                                .map(target -> calledSo(target, from))
-                                .orElseGet(() -> Stream.of(from))));
+                .flatMap(from ->
+                        star.getTarget().map(target -> calledSo(target, from)).orElseGet(() -> Stream.of(from)));
     }
 
     private static Stream<Relation> calledSo(Expression target, Relation from) {
@@ -173,11 +174,11 @@ final class DeducedSources implements ViewSources {
                 || node.getChildren().stream().anyMatch(part -> comparesUnknownColumns(part, comparesParts));
     }
 
-    private static boolean hasNumber(OrderBy order) {
+    static boolean hasNumber(OrderBy order) {
         return order.getSortItems().stream().anyMatch(item -> item.getSortKey() instanceof LongLiteral);
     }
 
-    private static boolean compares(QuerySpecification select) {
+    static boolean compares(QuerySpecification select) {
         return select.getSelect().isDistinct()
                 || select.getGroupBy().isPresent()
                 || select.getOrderBy().filter(DeducedSources::hasNumber).isPresent();

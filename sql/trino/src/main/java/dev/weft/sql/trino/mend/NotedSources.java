@@ -1,8 +1,11 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.airlift.json.JsonCodec;
+import io.trino.spi.TrinoException;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
 import io.trino.sql.util.AstUtils;
@@ -36,8 +39,10 @@ final class NotedSources implements ViewSources {
 
     private final IdentityHashMap<Node, Use> uses = new IdentityHashMap<>();
     private final Map<String, List<String>> columns = new TreeMap<>();
+    private final WholeRows wholeRows;
 
     NotedSources(Query query) {
+        wholeRows = new WholeRows(query);
         Multiset<String> names = HashMultiset.create();
         AstUtils.preOrder(query)
                 .forEach(node -> ViewSources.nameOf(node)
@@ -89,13 +94,23 @@ final class NotedSources implements ViewSources {
                 : text + START + CODEC.toJson(differing).replace("/", "\\/") + END;
     }
 
-    /** If a column has gone, one that looks new may be that one under another name. */
+    /** Fails if the view takes whole rows of a source that no longer has those columns in that order. */
     @Override
     public List<String> formerColumns(Node source, List<String> present) {
         if (!(uses.get(source) instanceof Use use)) {
             return present;
         }
         List<String> noted = columns.getOrDefault(use.key(), columns.getOrDefault(use.keyOfFirst(), present));
-        return Set.copyOf(present).containsAll(noted) ? noted : present;
+        if (wholeRows.areTakenFrom(source)
+                && !present.stream()
+                        .filter(Set.copyOf(noted)::contains)
+                        .toList()
+                        .equals(noted)) {
+            throw new TrinoException(
+                    VIEW_IS_STALE,
+                    "it is stale, since columns of %s were dropped, renamed or reordered; replace the view"
+                            .formatted(use.name()));
+        }
+        return noted;
     }
 }
