@@ -439,8 +439,7 @@ Nobody has followed these leads:
 - Of two CSV files that were joined, the second's header, in another order, was loaded as a row.
 - Draining a dead gateway and starting its successor took 132 and 141 s.
 
-The finds on accounts, and three more from an independent test of the views' fix, are open. Their files and tests are in two patches that have had no full run of the suite, and are not applied:
-[replaced views](patches/replaced-view-changes-owner.patch) and [moved columns](patches/view-with-moved-columns-is-stale.patch).
+The finds on accounts, and three more from an independent test of the views' fix, have [their files](bugs/README.md).
 
 A second reader found the suite's stand-in for H5 weaker than the script, and that for B21 narrower. `WarmUpTest` no longer checks a node's minute. That reading left three leads: nothing deletes the records of `SetBack`,
 `Redefinition.rowsDrawnAgain` swallows a passing fault, and nobody has checked that no kernel holds its `Scratch` across a second `take`.
