@@ -34,7 +34,6 @@ final class UnusualStatementsTest {
     }
 
     @Test
-    @KnownBug(value = "deviation-of-numbers-far-apart-is-infinite", failsWith = "Infinity")
     void numbersFarApartHaveAFiniteDeviation() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("far_apart")) {
             assertThat(sql.doubleValue("SELECT stddev_pop(x) FROM (VALUES 1e200, -1e200) t(x)"))

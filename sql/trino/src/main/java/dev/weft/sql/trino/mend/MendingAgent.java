@@ -47,6 +47,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "ClockMends",
             "CodecMends",
             "ColumnSymbols",
+            "CovarianceMends",
             "CreationMends",
             "DecimalMends",
             "EqualityMends",
@@ -70,6 +71,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "SyntaxMends",
             "TextMends",
             "ValuesMends",
+            "VarianceMends",
             "ViewMends",
             "WindowSums");
 

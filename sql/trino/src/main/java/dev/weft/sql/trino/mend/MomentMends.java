@@ -2,107 +2,113 @@ package dev.weft.sql.trino.mend;
 
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.trino.mend.Spread.Part;
+import dev.weft.sql.trino.mend.Spread.Share;
 import io.trino.operator.aggregation.state.CentralMomentsState;
-import io.trino.operator.aggregation.state.CorrelationState;
-import io.trino.operator.aggregation.state.CovarianceState;
-import io.trino.operator.aggregation.state.RegressionState;
-import io.trino.operator.aggregation.state.VarianceState;
-import io.trino.spi.StandardErrorCode;
-import io.trino.spi.TrinoException;
+import io.trino.spi.block.BlockBuilder;
 import java.lang.invoke.MethodHandle;
 
-/**
- * Mends the variances, correlations and their relatives. Trino merges two parts by the distance of their means. It takes an empty
- * part's mean for zero, and rounds a mean that should not move. So equal numbers seem to vary, and large ones overflow.
- */
+/** Mends skewness and kurtosis as {@link VarianceMends} does the variance. A {@link Spread scaled} state holds the standardized third and fourth moments. */
 public final class MomentMends {
     private MomentMends() {}
 
-    @Fault(
-            is = "Equal numbers get a variance, a skewness or a correlation from rounding, and large ones NaN",
-            cure = "While two parts are merged, their means are measured from one of them",
-            test = "moments")
-    @Mend("operator/aggregation/state/VarianceState.merge")
-    public static void mergeVariances(MethodHandle original, VarianceState state, VarianceState other)
-            throws Throwable {
-        double mean = other.getMean();
-        double origin = state.getCount() == 0 ? mean : state.getMean();
-        state.setMean(0);
-        other.setMean(mean - origin);
-        original.invokeExact(state, other);
-        state.setMean(state.getMean() + origin);
-        other.setMean(mean);
+    /** The means of the third and fourth powers of the distances, in units of the deviation. */
+    private record Shape(double third, double fourth) {
+        static Shape of(CentralMomentsState state) {
+            Part part = partOf(state);
+            return new Shape(part.standardized(state.getM3(), 3), part.standardized(state.getM4(), 4));
+        }
+
+        /** What a part of this shape adds to the shape of the whole, by the binomial theorem. */
+        Shape within(Share share) {
+            double offset = share.offset();
+            double squares = share.deviation() * share.deviation();
+            double cubes = squares * share.deviation() * third;
+            return new Shape(
+                    share.weight() * (cubes + offset * (3 * squares + offset * offset)),
+                    share.weight()
+                            * (squares * squares * fourth
+                                    + offset * (4 * cubes + offset * (6 * squares + offset * offset))));
+        }
     }
 
-    @Fault.SameAs("MomentMends.mergeVariances")
-    @Mend("operator/aggregation/state/CentralMomentsState.merge")
-    public static void mergeMoments(MethodHandle original, CentralMomentsState state, CentralMomentsState other)
-            throws Throwable {
-        double mean = other.getM1();
-        double origin = state.getCount() == 0 ? mean : state.getM1();
-        state.setM1(0);
-        other.setM1(mean - origin);
-        original.invokeExact(state, other);
-        state.setM1(state.getM1() + origin);
-        other.setM1(mean);
-    }
-
-    @Fault.SameAs("MomentMends.mergeVariances")
-    @Mend("operator/aggregation/state/CovarianceState.merge")
-    public static void mergeCovariances(MethodHandle original, CovarianceState state, CovarianceState other)
-            throws Throwable {
-        takeMeansIfEmpty(state, other);
-        original.invokeExact(state, other);
-    }
-
-    @Fault.SameAs("MomentMends.mergeVariances")
-    @Mend("operator/aggregation/state/CorrelationState.merge")
-    public static void mergeCorrelations(MethodHandle original, CorrelationState state, CorrelationState other)
-            throws Throwable {
-        takeMeansIfEmpty(state, other);
-        original.invokeExact(state, other);
-    }
-
-    @Fault.SameAs("MomentMends.mergeVariances")
-    @Mend("operator/aggregation/state/RegressionState.merge")
-    public static void mergeRegressions(MethodHandle original, RegressionState state, RegressionState other)
-            throws Throwable {
-        takeMeansIfEmpty(state, other);
-        original.invokeExact(state, other);
-    }
-
-    /** These three already move their means only by the distance. */
-    private static void takeMeansIfEmpty(CovarianceState state, CovarianceState other) {
+    @Fault.SameAs("VarianceMends.add")
+    @Mend("operator/aggregation/state/CentralMomentsState.update")
+    public static void add(MethodHandle original, CentralMomentsState state, double value) throws Throwable {
+        if (Spread.isNeeded(partOf(state), Part.of(value))) {
+            join(state, Part.of(value), new Shape(0, 0));
+            return;
+        }
         if (state.getCount() == 0) {
-            state.setMeanX(other.getMeanX());
-            state.setMeanY(other.getMeanY());
+            // Trino would square its distance from zero.
+            state.setM1(value);
+        }
+        original.invokeExact(state, value);
+    }
+
+    @Fault.SameAs("VarianceMends.merge")
+    @Mend("operator/aggregation/state/CentralMomentsState.merge")
+    public static void merge(MethodHandle original, CentralMomentsState state, CentralMomentsState other)
+            throws Throwable {
+        if (state.getCount() == 0) {
+            state.setCount(other.getCount());
+            state.setM1(other.getM1());
+            setSums(state, other.getM2(), other.getM3(), other.getM4());
+        } else if (Spread.isNeeded(partOf(state), partOf(other))) {
+            join(state, partOf(other), Shape.of(other));
+        } else {
+            double mean = other.getM1();
+            double origin = state.getM1();
+            state.setM1(0);
+            other.setM1(mean - origin);
+            original.invokeExact(state, other);
+            state.setM1(state.getM1() + origin);
+            other.setM1(mean);
         }
     }
 
-    @Fault(
-            is = "A correlation or a slope is 0 or NULL if a sum of squares overflows",
-            cure = "It fails",
-            test = "moments")
-    @Mend("operator/aggregation/state/CorrelationState.getCorrelation")
-    public static double correlation(MethodHandle original, CorrelationState state) throws Throwable {
-        refuseOverflow(state.getM2X());
-        refuseOverflow(state.getM2Y());
-        return (double) original.invokeExact(state);
+    @Fault.SameAs("VarianceMends.add")
+    @Mend("operator/aggregation/CentralMomentsAggregation.skewness")
+    public static void skewness(MethodHandle original, CentralMomentsState state, BlockBuilder out) throws Throwable {
+        write(original, state, out);
     }
 
-    @Fault.SameAs("MomentMends.correlation")
-    @Mend("operator/aggregation/state/RegressionState.getRegressionSlope")
-    public static double slope(MethodHandle original, RegressionState state) throws Throwable {
-        refuseOverflow(state.getM2X());
-        return (double) original.invokeExact(state);
+    @Fault.SameAs("VarianceMends.add")
+    @Mend("operator/aggregation/CentralMomentsAggregation.kurtosis")
+    public static void kurtosis(MethodHandle original, CentralMomentsState state, BlockBuilder out) throws Throwable {
+        write(original, state, out);
     }
 
-    /** An infinity among the numbers themselves makes their squares NaN, and passes. */
-    private static void refuseOverflow(double squares) {
-        if (Double.isInfinite(squares)) {
-            throw new TrinoException(
-                    StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "The numbers are too far apart to be squared; scale them down");
+    /** Shows Trino numbers of the same shape whose deviation is 1. A window goes on with the state afterwards. */
+    private static void write(MethodHandle original, CentralMomentsState state, BlockBuilder out) throws Throwable {
+        Part all = partOf(state);
+        if (all.isScaled()) {
+            Shape shape = Shape.of(state);
+            double count = (double) all.count();
+            setSums(state, count, count * shape.third(), count * shape.fourth());
+            original.invokeExact(state, out);
+            setSums(state, all.squares(), shape.third(), shape.fourth());
+        } else {
+            original.invokeExact(state, out);
         }
+    }
+
+    private static void join(CentralMomentsState state, Part other, Shape shapeOfOther) {
+        Spread both = Spread.of(partOf(state), other);
+        Shape first = Shape.of(state).within(both.first());
+        Shape second = shapeOfOther.within(both.second());
+        state.setCount(both.count());
+        state.setM1(both.mean());
+        setSums(state, both.squares(), first.third() + second.third(), first.fourth() + second.fourth());
+    }
+
+    private static void setSums(CentralMomentsState state, double second, double third, double fourth) {
+        state.setM2(second);
+        state.setM3(third);
+        state.setM4(fourth);
+    }
+
+    private static Part partOf(CentralMomentsState state) {
+        return new Part(state.getCount(), state.getM1(), state.getM2());
     }
 }
