@@ -1,19 +1,16 @@
-# A view's subquery takes an outer column for one that its table has lost
+# A view's subquery took an outer column for one that its table had lost
 
 - **Area:** access
 - **Class:** HOLE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of stored views
 - **Reproduction:** none
-- **Test:** `UnusualStatementsTest.aViewIsStaleOnceItsSubqueryHasLostAColumn`
-- **Known issue:** If a table in a view's subquery loses a column, the view takes an outer column of that name, and may show rows that it hid. Write such columns with their table's name.
+- **Test:** `UnusualStatementsTest.aViewIsStaleOnceItsSubqueryHasLostAColumn`, and the script `answers/views-of-stars.sql`
 
-**How it showed.** A view filtered by `EXISTS (SELECT 1 FROM permits WHERE id = shops.id)` still answers after `permits.id` is renamed.
+**How it showed.** A view filtered by `EXISTS (SELECT 1 FROM permits WHERE id = shops.id)` showed every row after `permits.id` was renamed.
 
-**Cause.** A view's names are resolved at each read, and its note does not say which columns it used.
+**Cause.** A view's names are resolved at each read, and a name that one scope lacks is looked up in the next.
 
-**Fix.** None was tried. A lost column would have to stay in its table's scope, and fail the view that names it.
+**Fix.** The view's note tells which columns each source has lost. Before a name leaves a scope, `LostColumns` checks whether it meant one of those, also through stars, joins and aliases, and if so calls the view stale. A view that does not name the column goes on working. Both tests fail without the fix.
 
-**Until it is fixed.** Write `permits.id`.
-
-**Cost.** None.
+**Cost.** A view of an earlier release or another engine has no note of its sources, and is not protected until it is replaced.

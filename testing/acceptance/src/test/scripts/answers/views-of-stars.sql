@@ -145,3 +145,41 @@ CREATE OR REPLACE VIEW beneath AS SELECT 'new' AS label, k FROM r;
 TABLE above;
 > k
 > 1
+
+-- No other column takes the place of one that is lost.
+CREATE TABLE keys AS SELECT 1 AS id, 1 AS shop, CAST(ROW(1) AS ROW(id integer)) AS place;
+> changed: 1
+CREATE VIEW inner_plain AS SELECT id FROM shops WHERE EXISTS (SELECT 1 FROM keys WHERE id = shops.id);
+CREATE VIEW inner_deep AS SELECT id FROM shops WHERE EXISTS (SELECT 1 FROM keys k, sales WHERE shop = 1 AND 1 IN (SELECT net FROM sales WHERE id = 1));
+CREATE VIEW inner_star AS SELECT id FROM shops WHERE EXISTS (SELECT 1 FROM (SELECT k.* FROM keys k) WHERE id = shops.id);
+CREATE VIEW inner_with AS WITH w AS (TABLE keys) SELECT id FROM shops WHERE EXISTS (SELECT 1 FROM w WHERE id = shops.id);
+CREATE VIEW inner_alias AS SELECT id FROM shops s WHERE EXISTS (SELECT 1 FROM keys s WHERE s.id = 2);
+CREATE VIEW inner_row AS SELECT id FROM shops place WHERE EXISTS (SELECT 1 FROM keys WHERE place.id = 2);
+CREATE VIEW inner_join AS SELECT region FROM shops WHERE EXISTS (SELECT 1 FROM sales JOIN keys ON id = 2);
+CREATE VIEW inner_lateral AS SELECT region FROM shops, LATERAL (SELECT 1 AS one FROM keys WHERE id = shops.id);
+CREATE VIEW inner_order AS SELECT shop FROM (SELECT keys.* FROM keys, shops ORDER BY id LIMIT 1);
+CREATE VIEW inner_unused AS SELECT id FROM shops WHERE EXISTS (SELECT * FROM keys WHERE shop = shops.id AND shop IN (SELECT id FROM shops))
+  AND EXISTS (SELECT 1 FROM (SELECT shop FROM keys) WHERE shop = id);
+ALTER TABLE keys RENAME COLUMN id TO serial;
+ALTER TABLE keys DROP COLUMN place;
+SELECT * FROM inner_plain;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_plain': it is stale, since keys no longer has the column id; replace the view
+SELECT * FROM inner_deep;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_deep': it is stale, since keys no longer has the column id; replace the view
+SELECT * FROM inner_star;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_star': it is stale, since keys no longer has the column id; replace the view
+SELECT * FROM inner_with;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_with': it is stale, since w no longer has the column id; replace the view
+SELECT * FROM inner_alias;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_alias': it is stale, since keys no longer has the column id; replace the view
+SELECT * FROM inner_row;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_row': it is stale, since keys no longer has the column place; replace the view
+SELECT * FROM inner_join;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_join': it is stale, since keys no longer has the column id; replace the view
+SELECT * FROM inner_lateral;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_lateral': it is stale, since keys no longer has the column id; replace the view
+SELECT * FROM inner_order;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_order': it is stale, since keys no longer has the column id; replace the view
+TABLE inner_unused;
+> id
+> 1

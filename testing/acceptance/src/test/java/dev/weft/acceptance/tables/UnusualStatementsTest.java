@@ -42,7 +42,6 @@ final class UnusualStatementsTest {
     }
 
     @Test
-    @KnownBug(value = "view-takes-an-outer-column-for-a-lost-one", failsWith = "the view that lost a column")
     void aViewIsStaleOnceItsSubqueryHasLostAColumn() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("lost_inner_column")) {
             sql.execute("CREATE TABLE shops AS SELECT * FROM (VALUES 1, 2) t(id)");

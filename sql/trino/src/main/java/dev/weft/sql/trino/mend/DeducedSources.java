@@ -130,7 +130,7 @@ final class DeducedSources implements ViewSources {
     }
 
     /** The relations whose columns a query hands on under their own names. */
-    private static Stream<Relation> underStars(QuerySpecification select) {
+    static Stream<Relation> underStars(QuerySpecification select) {
         return starsOf(select).filter(star -> star.getAliases().isEmpty()).flatMap(star -> under(star, select));
     }
 
@@ -146,12 +146,13 @@ final class DeducedSources implements ViewSources {
             case DereferenceExpression dotted -> DereferenceExpression.getQualifiedName(dotted);
             default -> null;
         };
-        if (name == null) {
-            return Stream.empty();
-        }
+        return name == null ? Stream.empty() : calledSo(name, from);
+    }
+
+    static Stream<Relation> calledSo(QualifiedName name, Relation from) {
         return switch (from) {
-            case Join join -> Stream.of(join.getLeft(), join.getRight()).flatMap(side -> calledSo(target, side));
-            case SampledRelation sample -> calledSo(target, sample.getRelation());
+            case Join join -> Stream.of(join.getLeft(), join.getRight()).flatMap(side -> calledSo(name, side));
+            case SampledRelation sample -> calledSo(name, sample.getRelation());
             case AliasedRelation aliased ->
                 Stream.of(from).filter(_ -> name.equals(QualifiedName.of(List.of(aliased.getAlias()))));
             default -> ViewSources.nameOf(from).filter(own -> own.hasSuffix(name)).map(_ -> from).stream();

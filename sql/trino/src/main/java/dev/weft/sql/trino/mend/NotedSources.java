@@ -4,9 +4,11 @@ import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.airlift.json.JsonCodec;
 import io.trino.spi.TrinoException;
 import io.trino.sql.tree.Node;
+import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.Query;
 import io.trino.sql.util.AstUtils;
 import java.util.IdentityHashMap;
@@ -39,6 +41,7 @@ final class NotedSources implements ViewSources {
 
     private final IdentityHashMap<Node, Use> uses = new IdentityHashMap<>();
     private final Map<String, List<String>> columns = new TreeMap<>();
+    private final LostColumns lost = new LostColumns();
     private final WholeRows wholeRows;
 
     NotedSources(Query query) {
@@ -111,6 +114,12 @@ final class NotedSources implements ViewSources {
                     "it is stale, since columns of %s were dropped, renamed or reordered; replace the view"
                             .formatted(use.name()));
         }
+        lost.add(source, Sets.difference(Set.copyOf(noted), Set.copyOf(present)));
         return noted;
+    }
+
+    @Override
+    public void refuseIfLost(Node relation, QualifiedName name) {
+        lost.refuse(relation, name);
     }
 }

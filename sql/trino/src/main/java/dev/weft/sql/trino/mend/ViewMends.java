@@ -9,7 +9,9 @@ import io.trino.metadata.ViewColumn;
 import io.trino.metadata.ViewDefinition;
 import io.trino.sql.analyzer.Field;
 import io.trino.sql.analyzer.RelationType;
+import io.trino.sql.analyzer.Scope;
 import io.trino.sql.tree.Node;
+import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.Query;
 import io.trino.sql.tree.Table;
 import java.lang.invoke.MethodHandle;
@@ -137,6 +139,21 @@ public final class ViewMends {
             MethodHandle original, Object analyzer, Node node, Object outer, RelationType columns) throws Throwable {
         boolean isSource = SOURCES.isBound() && ViewSources.nameOf(node).isPresent();
         return original.invoke(analyzer, node, outer, isSource ? asItWas(node, columns) : columns);
+    }
+
+    @Fault(
+            is = "A name in a view takes a column of an outer query, once its own table has lost that column",
+            cure = "The view is stale",
+            test = "views-of-stars")
+    @Mend("sql/analyzer/Scope.resolveField")
+    public static Object refuseLostColumns(
+            MethodHandle original, Scope scope, Object expression, QualifiedName name, boolean local) throws Throwable {
+        if (SOURCES.isBound() && !scope.getRelationType().canResolve(name)) {
+            scope.getRelationId()
+                    .getSourceNode()
+                    .ifPresent(relation -> SOURCES.get().refuseIfLost(relation, name));
+        }
+        return original.invoke(scope, expression, name, local);
     }
 
     private static RelationType asItWas(Node source, RelationType columns) {

@@ -12,6 +12,9 @@ interface ViewSources {
     /** Those of a source's present columns that it had then. In doubt those are all. */
     List<String> formerColumns(Node source, List<String> present);
 
+    /** Fails if a name that a relation of the query lacks is known to have meant one of its columns. */
+    default void refuseIfLost(Node relation, QualifiedName name) {}
+
     /** Only a source has such a name. */
     static Optional<QualifiedName> nameOf(Node node) {
         return switch (node) {

@@ -50,12 +50,14 @@ final class WholeRows {
             case AliasedRelation aliased -> isTaken || aliased.getColumnNames() != null;
             case Query query ->
                 isTaken || query.getOrderBy().filter(DeducedSources::hasNumber).isPresent();
-            case PatternRecognitionRelation match ->
-                isTaken
-                        && match.getRowsPerMatch()
-                                .filter(rows -> rows != PatternRecognitionRelation.RowsPerMatch.ONE)
-                                .isPresent();
+            case PatternRecognitionRelation match -> isTaken && keepsColumns(match);
             default -> isTaken;
         };
+    }
+
+    static boolean keepsColumns(PatternRecognitionRelation match) {
+        return match.getRowsPerMatch()
+                .filter(rows -> rows != PatternRecognitionRelation.RowsPerMatch.ONE)
+                .isPresent();
     }
 }
