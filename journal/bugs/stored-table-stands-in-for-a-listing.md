@@ -1,17 +1,16 @@
-# A table named `t$versions` stands in for the versions of a later table `t`
+# A table named `t$versions` stood in for the versions of a later table `t`
 
 - **Area:** access
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of accounts and clients
 - **Reproduction:** none
-- **Test:** `SharedSchemasTest.anothersTableDoesNotStandInForATablesVersions`
-- **Known issue:** If someone has made a table named `t$versions` before `t` is created, its rows are returned in place of the versions of `t`.
+- **Test:** `SharedSchemasTest.anothersTableDoesNotStandInForATablesVersions`, `ListingNameTest`
 
 **How it showed.** One user created `t$versions`, and another then `t`. An administrator read the first user's rows as the versions of `t`, and its owner was denied them.
 
-**Cause.** A stored table wins over a listing, and a listing's name is guarded only while its table exists.
+**Cause.** A stored table wins over a listing, and a listing's name was guarded only while its table existed.
 
-**What was tried.** Nothing yet. Creating, renaming, bringing back and restoring a table would each have to refuse the second of the two names.
+**Fix.** Creating, renaming, bringing back and restoring a table or a view each refuse the second of the two names, in the transaction that gives it. To let the listing win would have put stored tables out of reach. The first test fails without the fix. It used to expect that both names could be given, and now expects the refusal, and then the table's own versions.
 
-**Until it is fixed.** Rename the table that has the listing's name.
+**Cost.** A pair that an earlier release stored stays as it is: both tables open, and the listing is hidden until one is renamed.

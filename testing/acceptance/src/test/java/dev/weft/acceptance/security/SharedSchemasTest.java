@@ -93,14 +93,29 @@ final class SharedSchemasTest {
     }
 
     @Test
-    @KnownBug(value = "stored-table-stands-in-for-a-listing", failsWith = "the table's own versions")
     void anothersTableDoesNotStandInForATablesVersions() throws Exception {
         try (Sql admin = cluster.admin(0);
                 Sql ann = connect("ann");
                 Sql cat = connect("cat")) {
-            cat.execute("CREATE TABLE \"orders$versions\" AS SELECT 99 version");
             ann.execute("CREATE TABLE orders AS SELECT 1 x");
+            ann.execute("DROP TABLE orders");
+            ann.execute("CREATE TABLE draft AS SELECT 1 x");
+            cat.execute("CREATE TABLE \"orders$versions\" AS SELECT 99 version");
+            cat.execute("CREATE VIEW \"items$files\" AS SELECT 99 file");
 
+            for (String statement : List.of(
+                    "CREATE TABLE orders AS SELECT 1 x",
+                    "CREATE TABLE items (x integer)",
+                    "ALTER TABLE draft RENAME TO orders",
+                    "UNDROP TABLE orders",
+                    "UNDROP TABLE orders AS \"draft$files\"",
+                    "CREATE OR REPLACE TABLE \"draft$versions\" AS SELECT 99 version")) {
+                assertThatThrownBy(() -> ann.execute(statement), statement)
+                        .hasMessageContaining("would hide a listing");
+            }
+
+            cat.execute("ALTER TABLE \"orders$versions\" RENAME TO \"orders$old\"");
+            ann.execute("UNDROP TABLE orders");
             assertThat(admin.column("SELECT CAST(version AS varchar) FROM \"orders$versions\""))
                     .as("the table's own versions")
                     .containsExactly("1");

@@ -6,6 +6,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Belongings;
+import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.NamedRecord;
@@ -122,6 +123,12 @@ public record RestoredPart(String key, String newKey) implements RestoreRules.Pl
         if (!isModel(newKey) && !schemaExists) {
             throw new ClusterException(
                     "Schema '%s' does not exist; create it, or name another with --as".formatted(schema));
+        }
+        if (!isModel(newKey)) {
+            ListingName.objection(change, Tables.nameOf(newKey), /* toATable= */ true)
+                    .ifPresent(reason -> {
+                        throw new ClusterException(reason);
+                    });
         }
         return change.requireAbsent(newKey).requireUnchanged(Tables.schemaKey(schema));
     }

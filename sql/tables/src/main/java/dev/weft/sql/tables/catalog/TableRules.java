@@ -63,7 +63,7 @@ public final class TableRules {
     }
 
     public static void createTable(Transaction.Builder change, SchemaTableName name, Table created, boolean replace) {
-        requireSchema(change, name);
+        requirePlace(change, name, created);
         switch (Tables.relation(change.snapshot(), name).orElse(null)) {
             case null ->
                 store(
@@ -133,7 +133,7 @@ public final class TableRules {
     }
 
     public static void createView(Transaction.Builder change, SchemaTableName name, View view, boolean replace) {
-        requireSchema(change, name);
+        requirePlace(change, name, view);
         if (Tables.relation(change.snapshot(), name)
                 .filter(old -> !(replace && old instanceof View))
                 .isPresent()) {
@@ -143,7 +143,7 @@ public final class TableRules {
     }
 
     public static void rename(Transaction.Builder change, SchemaTableName from, SchemaTableName to) {
-        requireSchema(change, to);
+        requirePlace(change, to, existing(change, from).as(Relation.class));
         move(change, from, to);
     }
 
@@ -165,7 +165,7 @@ public final class TableRules {
      */
     public static void undrop(
             Transaction.Builder change, DroppedTable dropped, Table whole, SchemaTableName name, String user) {
-        requireSchema(change, name);
+        requirePlace(change, name, whole);
         if (Tables.relation(change.snapshot(), name).isPresent()) {
             throw new TrinoException(
                     ALREADY_EXISTS,
@@ -238,11 +238,17 @@ public final class TableRules {
         Rights.end(change, Tables.schemaKey(schema));
     }
 
-    private static void requireSchema(Transaction.Builder change, SchemaTableName name) {
+    /** A name that is in use is not judged again, since earlier releases let tables have those of listings. */
+    private static void requirePlace(Transaction.Builder change, SchemaTableName name, Relation relation) {
         if (!Tables.schemaExists(change.snapshot(), name.getSchemaName())) {
             throw new SchemaNotFoundException(name.getSchemaName());
         }
         change.requireUnchanged(Tables.schemaKey(name.getSchemaName()));
+        if (change.snapshot().get(Tables.key(name)).isEmpty()) {
+            ListingName.objection(change, name, relation instanceof Table).ifPresent(reason -> {
+                throw new TrinoException(ALREADY_EXISTS, reason);
+            });
+        }
     }
 
     private static TrinoException exists(SchemaTableName name) {

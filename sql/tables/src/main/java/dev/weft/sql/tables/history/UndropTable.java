@@ -10,7 +10,6 @@ import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.catalog.DroppedTable;
-import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.TableRules;
 import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.StandardErrorCode;
@@ -49,11 +48,6 @@ record UndropTable(DroppedTables tables, List<String> name, List<String> newName
                         "No dropped table '%s' can be brought back; see system.dropped_tables".formatted(from)));
         var schema = new Securable.Schema(to.getSchemaName());
         Permissions.require(permissions.may(Privilege.CREATE, schema), "create tables or views in " + schema);
-        // A table named like another's listing, such as t$files, would be read in its place.
-        ListingName.parse(to)
-                .map(parts -> new Securable.Table(parts.table()))
-                .filter(listed -> listed.existsIn(permissions.snapshot()))
-                .ifPresent(listed -> Permissions.require(permissions.manages(listed), "replace " + listed));
         Transaction.Builder change = Transaction.on(permissions.snapshot());
         TableRules.undrop(
                 change, dropped, dropped.whole(permissions.snapshot(), tables.store()), to, permissions.user());

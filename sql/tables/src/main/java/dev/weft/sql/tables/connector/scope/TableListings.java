@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
+import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableHistory;
@@ -53,11 +54,11 @@ public record TableListings(Catalog catalog, Store store, ManifestTree manifests
 
     Optional<ProvidedTable> find(ConnectorScope scope, ResolvedTable.Stored stored, String suffix) {
         return switch (suffix) {
-            case "versions" -> {
+            case ListingName.VERSIONS -> {
                 TableHistory history = history(scope, stored.table());
                 yield Optional.of(new ProvidedTable.Computed(VERSIONS, _ -> versions(history)));
             }
-            case "files" -> {
+            case ListingName.FILES -> {
                 if (stored.version().files() > FILES_MAX) {
                     throw new TrinoException(
                             NOT_SUPPORTED,
