@@ -1,16 +1,16 @@
-# The owner of a renamed schema cannot bring back others' tables that were dropped in it
+# The owner of a renamed schema could not bring back others' tables that were dropped in it
 
 - **Area:** access
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of accounts and clients
 - **Reproduction:** none
 - **Test:** `SharedSchemasTest.aRenamedSchemasOwnerKeepsItsDroppedTables`
 
-**How it showed.** After the rename the table leaves her `system.dropped_tables`, and `UNDROP` finds it under neither name.
+**How it showed.** After the rename the table left her `system.dropped_tables`, and `UNDROP` found it under neither name. So it was if she dropped the schema.
 
-**Cause.** `TableRules.renameSchema` does not move dropped tables, and `DroppedTables.restorableBy` looks the schema up by its old name.
+**Cause.** The schema's owner was looked up by the name that the schema had when the table was dropped.
 
-**What was tried.** Nothing yet. A fix must not move what was dropped in an earlier schema of the same name.
+**Fix.** A dropped table's key names the user who owned its schema then. It keeps the name under which it was dropped, so it comes back by `UNDROP TABLE old.t AS new.t`. To move dropped tables with a rename would not have served a dropped schema. The test fails without the fix.
 
-**Until it is fixed.** The table's owner or an administrator brings it back, with `UNDROP TABLE old.t AS new.t`.
+**Cost.** For a table that an earlier release dropped, the schema is still looked up by its name, until the retention ends.

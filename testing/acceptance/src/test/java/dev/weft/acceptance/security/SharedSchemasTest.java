@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -74,7 +73,6 @@ final class SharedSchemasTest {
     }
 
     @Test
-    @KnownBug(value = "renamed-schemas-owner-cannot-undrop", failsWith = "what the schema's owner may bring back")
     void aRenamedSchemasOwnerKeepsItsDroppedTables() throws Exception {
         try (Sql ann = connect("ann");
                 Sql cat = connect("cat")) {
@@ -89,6 +87,25 @@ final class SharedSchemasTest {
             assertThat(ann.column("SELECT table_name FROM system.dropped_tables"))
                     .as("what the schema's owner may bring back")
                     .containsExactly("gone");
+            ann.execute("UNDROP TABLE shop.gone AS market.back");
+            ann.execute("DROP SCHEMA market CASCADE");
+            ann.execute("UNDROP TABLE market.back AS main.back");
+            assertThat(cat.column("TABLE back")).containsExactly(1);
+        }
+    }
+
+    @Test
+    void aSchemaBringsNoRightToWhatWasDroppedInAnEarlierOneOfItsName() throws Exception {
+        try (Sql admin = cluster.admin(0);
+                Sql cat = connect("cat")) {
+            admin.execute("CREATE SCHEMA earlier");
+            cat.execute("CREATE SCHEMA later");
+            admin.execute("CREATE TABLE earlier.secret AS SELECT 1 x");
+            admin.execute("DROP SCHEMA earlier CASCADE");
+            cat.execute("ALTER SCHEMA later RENAME TO earlier");
+
+            assertThatThrownBy(() -> cat.execute("UNDROP TABLE earlier.secret"))
+                    .hasMessageContaining("No dropped table");
         }
     }
 

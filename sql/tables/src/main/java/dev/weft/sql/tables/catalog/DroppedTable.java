@@ -27,19 +27,27 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * A table that can be brought back. Its record and its rights have moved under a prefix that says when it was dropped,
- * and its history has stayed where it was. If that takes much of the catalog, it is then {@linkplain #shelve shelved}.
+ * A table that can be brought back. Its record and its rights have moved under a prefix that says when it was dropped
+ * and who owned its schema. Its history has stayed where it was. If that takes much of the catalog, it is then {@linkplain #shelve shelved}.
  *
  * @param revision the catalog's revision when it was dropped
+ * @param schemaOwner is empty if the schema had none, or an earlier release dropped the table
  * @param relation may also be a view of a dropped schema, which is not brought back. A shelved table lacks its definition
  */
-public record DroppedTable(String key, SchemaTableName name, long revision, Instant droppedAt, Relation relation) {
+public record DroppedTable(
+        String key,
+        SchemaTableName name,
+        long revision,
+        Instant droppedAt,
+        Optional<String> schemaOwner,
+        Relation relation) {
     /** A table that takes no more of the catalog is not worth shelving. */
     public static final long SMALL_BYTES = 2048;
 
     private static final TableDefinition NO_DEFINITION =
             new TableDefinition(List.of(), List.of(), List.of(), 1, Optional.empty());
-    private static final Pattern KEY = Pattern.compile(Rights.DROPPED + "(\\d+)-(\\d+)/(.*)", Pattern.DOTALL);
+    private static final Pattern KEY =
+            Pattern.compile(Rights.DROPPED + "(\\d+)-(\\d+)(?:-([^/]*))?/(.*)", Pattern.DOTALL);
 
     /** The content of the file that holds a shelved table's definition. */
     private record Shelved(int format, TableDefinition definition) {
@@ -47,12 +55,17 @@ public record DroppedTable(String key, SchemaTableName name, long revision, Inst
     }
 
     /** What a transaction puts before the keys of the tables that it drops. */
-    static String prefix(Transaction.Builder change) {
+    static String prefix(Transaction.Builder change, String schema) {
+        String owner = Rights.of(change.snapshot(), Tables.schemaKey(schema))
+                .owner()
+                .map(login -> "-" + Tables.escape(login))
+                .orElse("");
         return Rights.DROPPED
-                + "%019d-%d/"
+                + "%019d-%d%s/"
                         .formatted(
                                 change.snapshot().revision(),
-                                change.commitDate().toEpochMilli());
+                                change.commitDate().toEpochMilli(),
+                                owner);
     }
 
     /** Whether a key is that of a dropped table, or of its rights. */
@@ -76,21 +89,37 @@ public record DroppedTable(String key, SchemaTableName name, long revision, Inst
         MatchResult key = KEY.matcher(entry.key()).results().findFirst().orElseThrow();
         return new DroppedTable(
                 entry.key(),
-                Tables.nameOf(key.group(3)),
+                Tables.nameOf(key.group(4)),
                 Long.parseLong(key.group(1)),
                 Instant.ofEpochMilli(Long.parseLong(key.group(2))),
+                Optional.ofNullable(key.group(3)).map(Tables::unescape),
                 entry.as(Relation.class));
     }
 
     /** Its owner, unless that user has been dropped. A later user of the same name has no claim to it. */
     public Optional<String> owner(Snapshot snapshot) {
-        return Rights.of(snapshot, key).owner().filter(owner -> {
-            String user = Accounts.userOf(owner);
-            return !Accounts.isFormerUser(snapshot, user)
-                    && Accounts.find(snapshot, user)
-                            .filter(account -> account.since() > revision)
-                            .isEmpty();
-        });
+        return Rights.of(snapshot, key).owner().filter(owner -> isStillThere(snapshot, owner));
+    }
+
+    /** Whether the user owned it or its schema when it was dropped, whatever has become of that schema. */
+    public boolean wasManagedBy(Snapshot snapshot, String user) {
+        Rights schema = Rights.of(snapshot, Tables.schemaKey(name.getSchemaName()));
+        Optional<String> ofSchema = schemaOwner
+                .or(() -> schema.owner().filter(_ -> schema.since() < revision))
+                .filter(owner -> isStillThere(snapshot, owner))
+                // A whole restore replaces the users, and leaves earlier drops without rights.
+                .filter(_ -> snapshot.get(Rights.key(key)).isPresent());
+        return Stream.concat(owner(snapshot).stream(), ofSchema.stream())
+                .map(Accounts::userOf)
+                .anyMatch(Accounts.userOf(user)::equals);
+    }
+
+    private boolean isStillThere(Snapshot snapshot, String login) {
+        String user = Accounts.userOf(login);
+        return !Accounts.isFormerUser(snapshot, user)
+                && Accounts.find(snapshot, user)
+                        .filter(account -> account.since() > revision)
+                        .isEmpty();
     }
 
     /** Whether it has been seen to lie dropped for so long. */

@@ -49,7 +49,7 @@ public final class TableRules {
             throw new TrinoException(SCHEMA_NOT_EMPTY, "Schema '%s' is not empty".formatted(schema));
         }
         // Naming each record could make the transaction too large.
-        String dropped = DroppedTable.prefix(change) + Tables.prefix(schema);
+        String dropped = DroppedTable.prefix(change, schema) + Tables.prefix(schema);
         Rights.moveUnder(change.moveUnder(Tables.prefix(schema), dropped), Tables.prefix(schema), dropped);
     }
 
@@ -153,7 +153,7 @@ public final class TableRules {
 
     public static void dropTable(Transaction.Builder change, SchemaTableName name) {
         Entry entry = existing(change, name);
-        String dropped = DroppedTable.prefix(change) + entry.key();
+        String dropped = DroppedTable.prefix(change, name.getSchemaName()) + entry.key();
         change.delete(entry.key()).put(dropped, entry.as(Relation.class), entry.roots());
         Rights.move(change, entry.key(), dropped);
     }

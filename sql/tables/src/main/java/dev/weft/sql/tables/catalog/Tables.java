@@ -116,7 +116,7 @@ public final class Tables {
         return relation(snapshot, name).filter(View.class::isInstance).map(View.class::cast);
     }
 
-    private static String escape(String name) {
+    static String escape(String name) {
         return canonical(name).replace("%", "%25").replace("/", "%2F");
     }
 
@@ -124,7 +124,7 @@ public final class Tables {
         return unescape(entry.key().substring(entry.key().lastIndexOf('/') + 1));
     }
 
-    private static String unescape(String name) {
+    static String unescape(String name) {
         return name.replace("%2F", "/").replace("%25", "%");
     }
 }

@@ -14,11 +14,8 @@ import dev.weft.sql.spi.table.SystemTables;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
-import dev.weft.sql.tables.accounts.Accounts;
-import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.TableVersion;
-import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.Store;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.TimestampWithTimeZoneType;
@@ -80,19 +77,7 @@ public record DroppedTables(Catalog catalog, Store store, Access access, Duratio
         Snapshot snapshot = permissions.snapshot();
         return DroppedTable.tablesIn(snapshot).stream()
                 .filter(dropped -> !dropped.hasOutlived(snapshot, retention))
-                .filter(dropped -> {
-                    Rights schema =
-                            Rights.of(snapshot, Tables.schemaKey(dropped.name().getSchemaName()));
-                    // A whole restore replaces the users, and leaves earlier drops without rights.
-                    boolean hasRights = snapshot.get(Rights.key(dropped.key())).isPresent();
-                    return permissions.isAdministrator()
-                            || dropped.owner(snapshot)
-                                    .map(Accounts::userOf)
-                                    .equals(Optional.of(Accounts.userOf(permissions.user())))
-                            || (hasRights
-                                    && schema.isOwnedBy(permissions.user())
-                                    && schema.since() < dropped.revision());
-                })
+                .filter(dropped -> permissions.isAdministrator() || dropped.wasManagedBy(snapshot, permissions.user()))
                 .toList();
     }
 
