@@ -11,6 +11,6 @@
 
 **Cause.** The view ran with its replacer's rights, but kept its old owner.
 
-**Fix.** A view belongs to the user with whose rights it runs, so its replacer becomes its owner, as a model's does already. Its grants stay, and a view with `SECURITY INVOKER` keeps its owner. To keep the old owner's rights instead would let a schema's owner borrow those of anyone who has a view there. The test fails on the code before the fix.
+**Fix.** A view belongs to the user with whose rights it runs, so its replacer becomes its owner, as a model's does already. Its grants stay. To keep the old owner's rights instead would let a schema's owner borrow those of anyone who has a view there. The test fails on the code before the fix.
 
 **Cost.** The old owner needs a grant to read the view. A view that was replaced before this fix keeps its old owner, and so the hole, until it is replaced again.

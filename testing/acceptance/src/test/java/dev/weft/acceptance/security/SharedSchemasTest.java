@@ -58,6 +58,26 @@ final class SharedSchemasTest {
     }
 
     @Test
+    void aReplacedInvokersViewIsNotTrustedAsItsOldOwners() throws Exception {
+        try (Sql admin = cluster.admin(0);
+                Sql ann = connect("ann")) {
+            ann.execute("CREATE VIEW feed AS SELECT 0 x");
+            admin.execute("CREATE VIEW report AS TABLE feed");
+            admin.execute("GRANT SELECT ON report TO ann");
+            ann.execute("CREATE SCHEMA bench");
+            admin.execute("CREATE VIEW bench.v AS SELECT 0 x");
+            admin.execute("CREATE TABLE vault AS SELECT 1 x");
+            admin.execute("GRANT SELECT ON vault TO ann");
+            ann.execute("CREATE OR REPLACE VIEW bench.v SECURITY INVOKER AS TABLE main.vault");
+            admin.execute("REVOKE SELECT ON vault FROM ann");
+            ann.execute("DROP VIEW feed");
+            ann.execute("ALTER VIEW bench.v RENAME TO main.feed");
+
+            assertThatThrownBy(() -> ann.column("TABLE report")).hasMessageContaining("another user can replace");
+        }
+    }
+
+    @Test
     void aSchemasOwnerGainsNoRightsByReplacingAnothersView() throws Exception {
         try (Sql admin = cluster.admin(0);
                 Sql ann = connect("ann")) {

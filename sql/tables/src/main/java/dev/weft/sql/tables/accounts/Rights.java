@@ -102,6 +102,10 @@ public record Rights(
         return new Rights(FORMAT, owner, since, grants, contentSince, Optional.of(other));
     }
 
+    public Rights withOwner(String login) {
+        return new Rights(FORMAT, Optional.of(login), since, grants, contentSince, identity);
+    }
+
     public Rights withGrants(Map<String, Set<Privilege>> others) {
         return new Rights(FORMAT, owner, since, others, contentSince, identity);
     }
@@ -128,12 +132,12 @@ public record Rights(
      * rights.
      */
     public static void claim(Transaction.Builder change, String object, String maker, Snapshot seen) {
-        claim(change, object, maker, seen, /* runsAsMaker= */ false);
+        claim(change, object, maker, seen, /* passesToMaker= */ false);
     }
 
-    /** Claims an object. If it runs with its maker's rights it passes to the maker, or its old owner could use those. */
+    /** Claims an object. A view passes to whoever replaces it, since its owner lends it rights and vouches for its text. */
     public static void claim(
-            Transaction.Builder change, String object, String maker, Snapshot seen, boolean runsAsMaker) {
+            Transaction.Builder change, String object, String maker, Snapshot seen, boolean passesToMaker) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         if (change.snapshot().get(object).isEmpty()) {
             change.put(key(object), fresh(maker, change.snapshot()).withIdentity(Identity.of(SourceId.fresh())));
@@ -142,9 +146,8 @@ public record Rights(
             Identity identity = old.identity
                     .map(was -> new Identity(was.id.replaced(), was.copy, was.originals))
                     .orElseGet(() -> Identity.of(SourceId.fresh()));
-            Optional<String> owner = runsAsMaker && !old.isOwnedBy(maker) ? Optional.of(maker) : old.owner;
-            var replaced = new Rights(FORMAT, owner, old.since, old.grants, old.contentSince, Optional.of(identity));
-            change.requireUnchanged(key(object)).put(key(object), replaced);
+            Rights owned = passesToMaker && !old.isOwnedBy(maker) ? old.withOwner(maker) : old;
+            change.requireUnchanged(key(object)).put(key(object), owned.withIdentity(identity));
         }
     }
 

@@ -94,7 +94,7 @@ abstract class DefiningMetadata extends ReadMetadata {
         }
         committer.apply(change -> {
             TableRules.createView(change, name, Relation.View.of(view), replace);
-            Rights.claim(change, Tables.key(name), session.getUser(), scope.snapshot(), !view.isRunAsInvoker());
+            Rights.claim(change, Tables.key(name), session.getUser(), scope.snapshot(), /* passesToMaker= */ true);
         });
     }
 
