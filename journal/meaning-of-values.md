@@ -24,4 +24,5 @@ There, the unload quotes the names of its columns of text, as far as the signatu
 
 In JSON, where only dates are guessed from strings, it escapes such a text's first character that no other program escapes. It does the same for a `json` value such as `"1"`, and a column that has such strings beside other values becomes `json` again.
 
-That leaves [texts in which no quote is needless](bugs/unloaded-texts-come-back-as-arrays.md), and [headers that cannot be signed](bugs/one-quoted-column-stays-text.md).
+That leaves [texts in which no quote is needless](bugs/unloaded-texts-come-back-as-arrays.md), and [headers that cannot be signed](bugs/one-quoted-column-stays-text.md). Their bytes are those of other programs' arrays and numbers.
+We first read the second kind as text, which changed those programs' files. Now both load as values, and the unload refuses to write them.

@@ -1,9 +1,9 @@
 package dev.weft.server.load;
 
 import dev.weft.server.cli.CommandException;
+import dev.weft.sql.io.load.text.HeaderNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
 /** Turns a file's column names into names that a table can have. */
 final class ColumnNames {
@@ -13,9 +13,7 @@ final class ColumnNames {
     static List<String> of(String file, List<String> written, String advice) {
         List<String> names = new ArrayList<>();
         for (String name : written) {
-            String plain = name.isBlank()
-                    ? "column" + (names.size() + 1)
-                    : name.strip().toLowerCase(Locale.ROOT);
+            String plain = HeaderNames.plain(name, names.size());
             if (names.contains(plain)) {
                 throw new CommandException(file + " has two columns named " + plain + advice);
             }

@@ -25,7 +25,7 @@ final class MarkedTexts {
     static Set<String> inCsv(CsvCutter file, CsvDialect dialect, SequencedMap<String, ColumnGuess> guesses) {
         var header = new HeaderQuotes(file.header(), file::hasQuotedName);
         if (dialect.delimiter() != ','
-                || !header.mayBeOfUnloadedTexts()
+                || !header.isSigned()
                 || guesses.values().stream().anyMatch(guess -> guess.marks().hasHabit())) {
             return Set.of();
         }

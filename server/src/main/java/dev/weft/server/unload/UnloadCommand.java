@@ -13,6 +13,7 @@ import dev.weft.server.cli.ProgressBar;
 import dev.weft.server.cli.Quoting;
 import dev.weft.sql.io.unload.FileFormat;
 import dev.weft.sql.io.unload.Fragment;
+import dev.weft.sql.io.unload.UnmarkedTexts;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -21,9 +22,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -88,6 +91,7 @@ public final class UnloadCommand implements Callable<Integer> {
                 ? new ParquetJoiner(buffered)
                 : new TextJoiner(buffered, format == FileFormat.CSV);
         Set<String> zonesLost = new LinkedHashSet<>();
+        Map<String, Long> unmarkedTexts = new HashMap<>();
         long rows = 0;
         try (var results = new ResultStream(gateway, sql(), format);
                 var pieces = new Pieces(Runtime.getRuntime().maxMemory() / 3);
@@ -102,12 +106,17 @@ public final class UnloadCommand implements Callable<Integer> {
                     file.add(piece.get());
                     rows += fragment.rows();
                     zonesLost.addAll(fragment.zonesLost());
+                    fragment.unmarkedTexts()
+                            .forEach((column, guesses) -> unmarkedTexts.merge(column, guesses, (a, b) -> a & b));
                     bar.show(String.format(Locale.ROOT, "%,d rows", rows));
                 }
             }
             if (!pieces.areAllWhole()) {
                 throw GatewayLost.midway("a part of the result is missing", null);
             }
+            UnmarkedTexts.refusal(unmarkedTexts).ifPresent(reason -> {
+                throw new CommandException(reason);
+            });
             file.finish();
             results.warnings().forEach(warning -> System.err.println("Warning: " + warning));
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.sql.io.unload.Fragment;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +27,7 @@ final class PiecesTest {
     }
 
     private static Optional<String> add(Pieces pieces, String piece, int offset, String text) throws IOException {
-        return pieces.add(new Fragment(piece, 1, 6, List.of(), offset, text.getBytes(UTF_8)))
+        return pieces.add(new Fragment(piece, 1, 6, List.of(), Map.of(), offset, text.getBytes(UTF_8)))
                 .map(bytes -> new String(bytes, UTF_8));
     }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,7 +71,8 @@ final class UnloadCommandTest {
 
     private static String data(String piece) {
         return "\"data\": "
-                + Json.write(List.of(new Fragment(piece, 1, piece.length(), List.of(), 0, piece.getBytes(UTF_8))));
+                + Json.write(
+                        List.of(new Fragment(piece, 1, piece.length(), List.of(), Map.of(), 0, piece.getBytes(UTF_8))));
     }
 
     private static void answer(HttpExchange exchange, String text) throws IOException {

@@ -12,7 +12,6 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Writer;
@@ -503,6 +502,8 @@ final class LoadTest {
             spaced   @ id,"seen at"~1,"2026-03-01 10:00:00"    @ [bigint, timestamp(6)]
             habitual @ "order id","größe"~"1","2.5"            @ [bigint, double]
             yearly   @ "day",2025~"2026-03-01",1               @ [date, bigint]
+            lone     @ "order id"~"1"~"2"                      @ [bigint]
+            numbered @ "#","2025"~"1","2026-03-01"             @ [bigint, date]
             indexed  @ ,"day"~1,"2026-03-01"                   @ [bigint, date]
             """)
     void otherProgramsQuotesMakeNoText(String table, String lines, String types) throws IOException {
@@ -511,10 +512,44 @@ final class LoadTest {
     }
 
     @Test
-    @KnownBug(value = "one-quoted-column-stays-text", failsWith = "varchar")
     void otherProgramsQuotesMakeNoTextOfASingleColumn() throws IOException {
         load("quotes_alone", write("quoted.csv", "n\n\"1\"\n\"2\"\n")).orThrow();
         assertThat(types("quotes_alone")).containsExactly("bigint");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            swapped @ sender,payee~ann,bob~Payee,sender~cy,di         @ in another order
+            indexed @ ,sender,payee~0,ann,bob~,payee,sender~0,cy,di   @ in another order
+            marked  @ "sender","payee"~ann,bob~^"payee","sender"~cy,di @ in another order
+            unnamed @ ,sender,payee~0,ann,bob~,sender,payee~0,cy,di   @ the header is repeated
+            quoted  @ "sender","payee"~ann,bob~^"sender","payee"~cy,di @ the header is repeated
+            """)
+    void theHeaderOfASecondFileIsNoRow(String table, String lines, String problem) throws IOException {
+        Path file = write("joined.csv", lines.replace('~', '\n').replace('^', '\uFEFF'));
+        assertThat(load("joined_" + table, file).messages()).contains("line 3", problem, "one by one");
+        assertThat(sql.column("SHOW TABLES")).doesNotContain("joined_" + table);
+    }
+
+    @Test
+    void aHeaderInAnotherOrderIsNotSetAsideSinceTheRowsBelowItHaveThatOrder() throws IOException {
+        sql.execute("CREATE TABLE sizes (width bigint, height bigint)");
+        Path file = write("joined.csv", "width,height\n1,2\nheight,width\n4,3\n");
+        assertThat(load("sizes", file, Path.of("--max-bad-rows=5"), Path.of("--bad-rows-file=" + dir.resolve("bad")))
+                        .messages())
+                .contains("line 3", "in another order");
+        assertThat(sql.longValue("SELECT count(*) FROM sizes")).isZero();
+    }
+
+    @Test
+    void rowsThatOnlyResembleAHeaderAreLoaded() throws IOException {
+        load("ranks", write("ranks.csv", "0,1,2\n2,0,1\n"), Path.of("--header")).orThrow();
+        assertThat(sql.rows("TABLE ranks")).containsExactly(List.of(2L, 0L, 1L));
+
+        load("pairs", write("pairs.csv", "word,next\nnext,next\nword,\n")).orThrow();
+        load("pairs", write("more.csv", "next,word\n"), Path.of("--columns=word,next"))
+                .orThrow();
+        assertThat(sql.longValue("SELECT count(*) FROM pairs")).isEqualTo(3);
     }
 
     @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.math.BigDecimal;
@@ -135,8 +134,8 @@ final class RoundTripTest {
             spaced @ BIGINT '1' id, '1.10' "the release", '5' "a;b"
             exotic @ '1.10' "order id", '5' "e-mail", DOUBLE '2.5' "unit price"
             arrays @ ARRAY[REAL '1', REAL '2'] v, ARRAY[REAL '3', REAL '4'] w, '1.10' "the release"
-            years  @ '1.10' "2025", '5' "2026"
-            single @ '1.10' a
+            years  @ '1.10 beta' "2025", '007' "2026"
+            single @ '03/04/2026' a
             """)
     void textsStayTextsUnderAnyNames(String name, String columns, @TempDir Path dir) {
         comeBack("names_" + name, "SELECT " + columns, dir.resolve("names.csv"), "TABLE %s");
@@ -148,17 +147,44 @@ final class RoundTripTest {
         SELECT json_parse(j) j FROM UNNEST(ARRAY['1', '"1"', '"NA"', '"+1"', '" 1"', '"<NA>"', '"\\\\N"', '{}', '"{}"', '"01.02.2026"', '""']) t(j)""", dir.resolve("mixed.jsonl"), "TABLE %s");
     }
 
-    @Test
-    @KnownBug(value = "unloaded-texts-come-back-as-arrays", failsWith = "array(real)")
-    void textsThatLookLikeArraysStayTextsInATableOfOnlyTexts(@TempDir Path dir) {
-        String file = dir.resolve("lists.csv").toString();
-        try (Sql sql = LocalCluster.shared().connectToNewSchema("lookalike_arrays")) {
-            LocalCluster.shared()
-                    .weft("unload", "--query=SELECT '[1, 2]' list", file)
-                    .orThrow();
-            LocalCluster.shared().weft("load", "lookalike_arrays.fresh", file).orThrow();
-            assertThat(sql.value("SELECT typeof(list) FROM fresh")).isEqualTo("varchar");
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            list   @ '[1, 2]' list                            @ list
+            lists  @ BIGINT '1' id, '["a"]' "the list"        @ the list
+            single @ '1.10' a                                 @ a
+            days   @ '13/04/2026' a                           @ a
+            years  @ '1.10' "2025", '5' "2026"                @ 2025
+            """)
+    void textsThatCsvCannotMarkAreRefusedAndComeBackInTheOtherFormats(
+            String name, String columns, String column, @TempDir Path dir) {
+        Path file = dir.resolve("unmarked.csv");
+        assertThat(LocalCluster.shared()
+                        .weft("unload", "--query=SELECT " + columns, file.toString())
+                        .messages())
+                .contains("the column " + column + " ", "JSON Lines or Parquet");
+        assertThat(file).doesNotExist();
+        for (String format : List.of("jsonl", "parquet")) {
+            comeBack("unmarked_" + name + format, "SELECT " + columns, dir.resolve("texts." + format), "TABLE %s");
         }
+    }
+
+    /** The one word is in the last of several pieces. */
+    @Test
+    void oneWordAnywhereSparesAColumnTheNeedForMarks(@TempDir Path dir) {
+        comeBack(
+                "one_word",
+                "SELECT IF(n < 300000, CAST(n AS varchar), 'none left') code FROM TABLE(sequence(1, 300000)) s(n) ORDER BY n",
+                dir.resolve("codes.csv"),
+                "SELECT count(DISTINCT code), max(code) FROM %s");
+    }
+
+    @Test
+    void aBlankTextDoesNotUndoTheMarksOfItsColumn(@TempDir Path dir) {
+        comeBack(
+                "blanks",
+                "SELECT * FROM (VALUES (BIGINT '1', '1.10'), (2, ' '), (3, '1.1')) t(id, release)",
+                dir.resolve("blanks.csv"),
+                "TABLE %s");
     }
 
     @ParameterizedTest

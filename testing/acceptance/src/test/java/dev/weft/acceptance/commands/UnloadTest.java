@@ -193,6 +193,8 @@ final class UnloadTest {
                 .contains("map_entries");
         assertThat(unload("--query=SELECT 'a' a, 'B' b", "header.csv").messages())
                 .contains("a second header");
+        assertThat(unload("--query=SELECT 'b' a, 'a' b", "header.csv").messages())
+                .contains("a second header");
     }
 
     @ParameterizedTest

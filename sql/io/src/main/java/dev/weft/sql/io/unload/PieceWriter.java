@@ -4,6 +4,7 @@ import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Makes one small file in memory. */
 sealed interface PieceWriter permits ParquetPiece, TextPiece {
@@ -18,5 +19,9 @@ sealed interface PieceWriter permits ParquetPiece, TextPiece {
 
     default List<String> zonesLost() {
         return List.of();
+    }
+
+    default Map<String, Long> unmarkedTexts() {
+        return Map.of();
     }
 }

@@ -7,6 +7,7 @@ import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvFields;
 import dev.weft.sql.io.load.text.CsvRecords;
 import dev.weft.sql.io.load.text.FieldParser;
+import dev.weft.sql.io.load.text.HeaderNames;
 import dev.weft.sql.io.load.text.HeaderQuotes;
 import dev.weft.sql.io.load.text.TextMarks;
 import io.airlift.slice.DynamicSliceOutput;
@@ -16,6 +17,7 @@ import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.type.Type;
 import java.util.List;
+import java.util.Map;
 
 /** A file of CSV with its header, or of JSON Lines. It mostly fits one fragment. */
 final class TextPiece implements PieceWriter {
@@ -26,20 +28,24 @@ final class TextPiece implements PieceWriter {
     private final List<String> names;
     private final List<Type> types;
     private final boolean csv;
+    private final HeaderNames headerNames;
+    private final UnmarkedTexts unmarked;
+
+    /** The current row of CSV, without quotes. */
+    private final String[] fields;
 
     TextPiece(List<String> names, List<Type> types, boolean csv) {
         this.names = names;
         this.types = types;
         this.csv = csv;
+        var header = HeaderQuotes.ofUnload(
+                names, column -> isText(types.get(column)), column -> FieldParser.isNested(types.get(column)));
+        headerNames = new HeaderNames(names);
+        unmarked = new UnmarkedTexts(names, header, column -> csv && isText(types.get(column)));
+        fields = new String[names.size()];
         if (csv) {
-            file.writeBytes(header().getBytes(UTF_8));
+            file.writeBytes(header.line().getBytes(UTF_8));
         }
-    }
-
-    private String header() {
-        return HeaderQuotes.ofUnload(
-                        names, column -> isText(types.get(column)), column -> FieldParser.isNested(types.get(column)))
-                .line();
     }
 
     private static boolean isText(Type type) {
@@ -73,6 +79,11 @@ final class TextPiece implements PieceWriter {
         return file.slice();
     }
 
+    @Override
+    public Map<String, Long> unmarkedTexts() {
+        return unmarked.guesses();
+    }
+
     private byte[] jsonRecord(Page page, int row) {
         line.setLength(0);
         TextValues.appendRecord(names, types, page, row, line);
@@ -91,7 +102,6 @@ final class TextPiece implements PieceWriter {
 
     private String csvLine(Page page, int row, boolean quotesAll) {
         line.setLength(0);
-        boolean repeatsHeader = names.size() > 1;
         for (int column = 0; column < types.size(); column++) {
             TextValues.checkRecordFits(line.length());
             if (column > 0) {
@@ -99,14 +109,15 @@ final class TextPiece implements PieceWriter {
             }
             Block values = page.getBlock(column);
             if (values.isNull(row)) {
-                repeatsHeader = false;
+                fields[column] = "";
             } else {
                 String text = TextValues.text(types.get(column), values, row);
-                repeatsHeader = repeatsHeader && text.strip().equalsIgnoreCase(names.get(column));
+                fields[column] = text;
+                unmarked.add(column, text);
                 line.append(quotesAll || needsQuotes(types.get(column), text) ? CsvFields.quoted(text) : text);
             }
         }
-        if (repeatsHeader) {
+        if (headerNames.repeatIn(column -> Slices.utf8Slice(fields[column])) != HeaderNames.Repeat.NONE) {
             throw FileTypes.refusal("a row holds the names of its columns, and would be read back as a second header;"
                     + " unload to JSON Lines or Parquet, or rename a column in a --query");
         }

@@ -26,6 +26,10 @@ public final class CsvCutter implements RecordCutter {
     private final List<String> header = new ArrayList<>();
     private Consumer<CsvRecords> observer = _ -> {};
     private final BitSet quotedNames = new BitSet();
+
+    /** Empty for a file without a header. */
+    private final Optional<HeaderNames> names;
+
     private int filled;
     private long line = 1;
 
@@ -50,6 +54,7 @@ public final class CsvCutter implements RecordCutter {
         if (columns.isEmpty()) {
             readHeader();
         }
+        names = columns.isEmpty() ? Optional.of(new HeaderNames(header)) : Optional.empty();
     }
 
     /** Passes over Excel's line that names the delimiter, and over blank lines before a header. */
@@ -102,11 +107,25 @@ public final class CsvCutter implements RecordCutter {
         }
         do {
             records.checkEndIsCertain(header.size());
+            checkKeepsOrder(records);
             observer.accept(records);
         } while (records.next());
         var cut = new Cut(line, Arrays.copyOf(buffer, records.position()));
         consume(records);
         return Optional.of(cut);
+    }
+
+    /** Such a record cannot be set aside like other bad ones, since the rows below it would go to the wrong columns. */
+    private void checkKeepsOrder(CsvRecords record) {
+        if (names.isPresent()
+                && record.fields() == header.size()
+                && record.isWellFormed()
+                && names.get().repeatIn(record::field) == HeaderNames.Repeat.OTHER_ORDER) {
+            throw record.fault(
+                    "1",
+                    "the header is repeated in another order; give the files one by one instead of joining them,"
+                            + " or if this is a row, leave out the first line and give --columns");
+        }
     }
 
     /** Fills the buffer and reads its first record. Returns null at the end of the file. */

@@ -2,7 +2,6 @@ package dev.weft.sql.io.load.text;
 
 import com.google.common.primitives.ImmutableIntArray;
 import io.airlift.slice.Slice;
-import io.airlift.slice.SliceUtf8;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,7 +12,8 @@ import java.util.stream.IntStream;
  * @param names the same names, in the order of the columns that are wanted
  * @param fields which field each column is
  */
-public record CsvRows(CsvRecords records, List<String> header, List<String> names, ImmutableIntArray fields)
+public record CsvRows(
+        CsvRecords records, List<String> header, List<String> names, ImmutableIntArray fields, HeaderNames known)
         implements TextRows {
     public CsvRows(CsvRecords records, List<String> names) {
         this(records, names, names);
@@ -27,7 +27,8 @@ public record CsvRows(CsvRecords records, List<String> header, List<String> name
                 ImmutableIntArray.copyOf(
                         header.equals(names)
                                 ? IntStream.range(0, names.size())
-                                : names.stream().mapToInt(header::indexOf)));
+                                : names.stream().mapToInt(header::indexOf)),
+                new HeaderNames(header));
     }
 
     /** Moves to the next record. It skips blank lines, except in a file of one column, where they are NULLs. */
@@ -36,7 +37,7 @@ public record CsvRows(CsvRecords records, List<String> header, List<String> name
         while (records.next()) {
             records.checkIsWellFormed();
             if (records.fields() == names.size()) {
-                if (repeatsHeader()) {
+                if (known.repeatIn(records::field) == HeaderNames.Repeat.SAME_ORDER) {
                     throw faultInField(0, "the header is repeated; give the files one by one instead of joining them");
                 }
                 return true;
@@ -95,31 +96,5 @@ public record CsvRows(CsvRecords records, List<String> header, List<String> name
             return "; its quotes join several lines, so add --quotes none if they are text";
         }
         return names.size() == 1 ? "; if the first line is a title, leave it out" : "";
-    }
-
-    /**
-     * Whether the current record is the header again. Files that were joined end to end repeat it, perhaps after a byte
-     * order mark.
-     */
-    private boolean repeatsHeader() {
-        for (int column = names.size() - 1; column >= 0; column--) {
-            Slice text = records.field(column);
-            String name = header.get(column);
-            if (text == null
-                    || text.length() < name.length()
-                    || isLongerWord(text, name)
-                    || !text.toStringUtf8().replace("\uFEFF", "").strip().equalsIgnoreCase(name)) {
-                return false;
-            }
-        }
-        return names.size() > 1;
-    }
-
-    /** Spares most rows the making of a string: plain text that nothing pads is the name only if it has the name's length. */
-    private static boolean isLongerWord(Slice text, String name) {
-        return text.length() > name.length()
-                && text.getByte(0) > ' '
-                && text.getByte(text.length() - 1) > ' '
-                && SliceUtf8.isAscii(text);
     }
 }

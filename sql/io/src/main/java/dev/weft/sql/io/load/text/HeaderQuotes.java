@@ -70,13 +70,6 @@ public final class HeaderQuotes {
                 .orElse(usual);
     }
 
-    /** A header that cannot be signed, as one of a single name, may be an unload's whenever it has the usual quotes. */
-    public boolean mayBeOfUnloadedTexts() {
-        return isSigned()
-                || (names.stream().allMatch(name -> name.isQuoted() == (name.shape() != Shape.WORD))
-                        && signedByOneBareName(_ -> false).isEmpty());
-    }
-
     /** Whether a name has quotes that a name like it lacks. */
     public boolean marks(int column) {
         return names.get(column).isQuoted() && bareShapes.contains(shape(column));
@@ -103,7 +96,8 @@ public final class HeaderQuotes {
                 .filter(HeaderQuotes::isSigned);
     }
 
-    private boolean isSigned() {
+    /** Only then do quotes mark texts. A header of one name, for example, cannot be signed. */
+    public boolean isSigned() {
         return names.stream()
                 .filter(Name::isQuoted)
                 .anyMatch(name ->

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  *
  * @param marked the first text that has such a mark
  * @param hasHabit whether a plain word has needless quotes
- * @param hasBare whether some value has no quotes, in CSV or in JSON
+ * @param hasBare whether some value that is not blank has no quotes, in CSV or in JSON
  */
 public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean hasBare) {
     static final TextMarks NONE = new TextMarks(Optional.empty(), false, false);
@@ -60,7 +60,8 @@ public record TextMarks(Optional<Sighting> marked, boolean hasHabit, boolean has
     /** These marks and that of a value in the current row. */
     TextMarks with(TextRows rows, int column, Slice value) {
         return switch (rows.form(column)) {
-            case BARE, JSON_VALUE -> hasBare ? this : new TextMarks(marked, hasHabit, true);
+            case BARE, JSON_VALUE ->
+                hasBare || ValueSyntax.trim(value).length() == 0 ? this : new TextMarks(marked, hasHabit, true);
             case QUOTED -> hasHabit ? this : withQuoted(rows, value);
             default ->
                 marked.isEmpty()
