@@ -18,6 +18,8 @@ public final class Heap {
 
     private static final int CROWDED_PERCENT = 88;
 
+    private static final long BYTES_PER_QUERY_CORE = 256 << 20;
+
     /**
      * G1's space for new objects, which grows to take whatever is free, so its size says nothing about pressure. It is
      * absent under the serial collector, where that space is fixed.
@@ -49,14 +51,30 @@ public final class Heap {
 
     private Heap() {}
 
-    /** Under G1, has a heap without free regions count as full. After the first call it allocates nothing, and it must be called often. */
+    /** How many of a node's cores run queries. Each of their threads allocates between two looks at the heap, so a small heap bears only a few. */
+    public static int queryCores(int cores) {
+        return (int) Math.min(cores, Math.max(2, BYTES / BYTES_PER_QUERY_CORE));
+    }
+
+    public static int queryThreads(int cores) {
+        return Math.max(4, 2 * queryCores(cores));
+    }
+
+    /** Must be called often, or the collector takes the spare regions for want of use. It allocates nothing. */
     public static void keepSpareRegions() {
         if (spare != null) {
             spare.areSpent();
-        } else if (ELASTIC_EDEN.isPresent()) {
-            spare = new SpareRegions(Integer.parseInt(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                    .getVMOption("G1HeapRegionSize")
-                    .getValue()));
+        }
+    }
+
+    /** Under G1, has a heap without free regions count as full, while there is still room for the queries of so many cores to stop. */
+    public static void takeSpareRegions(int cores) {
+        if (ELASTIC_EDEN.isPresent()) {
+            spare = new SpareRegions(
+                    Integer.parseInt(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                            .getVMOption("G1HeapRegionSize")
+                            .getValue()),
+                    queryThreads(cores));
         }
     }
 

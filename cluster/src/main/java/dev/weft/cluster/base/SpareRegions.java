@@ -10,17 +10,22 @@ import java.util.List;
  * leaves room in which to stop a query.
  */
 final class SpareRegions {
-    /** Threads that are past their check may still fill two, packing anew may waste one, and the node needs the rest to go on. */
-    private static final int REGIONS = 5;
+    /** Packing anew may waste one, and the node needs the rest to go on. */
+    private static final int REGIONS_OF_NODE = 3;
 
-    private static final int TRIAL_REGIONS = REGIONS + 2;
+    /** So many threads that are past their check may still fill a region. */
+    private static final int THREADS_PER_REGION = 2;
 
+    private static final int FURTHER_TRIAL_REGIONS = 2;
+
+    private final int wanted;
     private final int regionBytes;
     private volatile List<SoftReference<byte[]>> held;
 
-    SpareRegions(int regionBytes) {
+    SpareRegions(int regionBytes, int threads) {
+        this.wanted = REGIONS_OF_NODE + Math.ceilDiv(threads, THREADS_PER_REGION);
         this.regionBytes = regionBytes;
-        this.held = take(REGIONS);
+        this.held = take(wanted);
     }
 
     /** Asking allocates nothing, and keeps the collector from taking them for want of use. */
@@ -31,9 +36,9 @@ final class SpareRegions {
     /** Returns whether they are held, or could be taken again with some to spare. One huge array spends them too. */
     synchronized boolean renew() {
         if (areSpent()) {
-            List<SoftReference<byte[]>> trial = take(TRIAL_REGIONS);
+            List<SoftReference<byte[]>> trial = take(wanted + FURTHER_TRIAL_REGIONS);
             if (!anyIsGone(trial)) {
-                held = List.copyOf(trial.subList(0, REGIONS));
+                held = List.copyOf(trial.subList(0, wanted));
             }
         }
         return !areSpent();

@@ -82,8 +82,8 @@ final class FullHeapExit {
         });
     }
 
-    static void endsTheProcess() {
-        Heap.keepSpareRegions();
+    static void endsTheProcess(int cores) {
+        Heap.takeSpareRegions(cores);
         // A first call links its code, for which a full heap has no room.
         lastWords(Thread.currentThread(), new OutOfMemoryError(""));
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {

@@ -124,7 +124,7 @@ public final class NodeCommand implements Callable<Integer> {
         StartingRoom.make(settings.directory());
         StartingBallast.dropIfNeeded(settings.directory());
         Path log = NodeLog.start(settings.directory(), logLevels);
-        FullHeapExit.endsTheProcess();
+        FullHeapExit.endsTheProcess(resources.threads());
 
         var hint = CompletableFuture.runAsync(
                 () -> terminal.println("weft: not serving yet; are the gateways " + settings.gateways()

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.base.Indivisible;
-import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedList;
@@ -23,7 +22,7 @@ final class FullHeapExitTest {
         private static final List<byte[]> KEPT = new LinkedList<>();
 
         static void main(String[] arguments) throws InterruptedException {
-            FullHeapExit.endsTheProcess();
+            FullHeapExit.endsTheProcess(2);
             int bytes = Integer.parseInt(arguments[0]);
             for (int failures = 0; failures < 30; ) {
                 try {
@@ -43,7 +42,7 @@ final class FullHeapExitTest {
         private static final List<byte[]> KEPT = new CopyOnWriteArrayList<>();
 
         static void main(String[] arguments) throws InterruptedException {
-            FullHeapExit.endsTheProcess();
+            FullHeapExit.endsTheProcess(2);
             Runtime runtime = Runtime.getRuntime();
             while (runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() * 0.92) {
                 KEPT.add(new byte[1 << 20]);
@@ -64,7 +63,7 @@ final class FullHeapExitTest {
         private static final List<byte[]> KEPT = new ArrayList<>(1000);
 
         static void main(String[] arguments) {
-            FullHeapExit.endsTheProcess();
+            FullHeapExit.endsTheProcess(2);
             int bytes = Integer.parseInt(arguments[0]);
             Runtime runtime = Runtime.getRuntime();
             for (long start = System.nanoTime(); System.nanoTime() - start < 60e9; ) {
@@ -83,7 +82,7 @@ final class FullHeapExitTest {
         private static final List<byte[]> KEPT = new ArrayList<>(1000);
 
         static void main(String[] arguments) {
-            Heap.keepSpareRegions();
+            Heap.takeSpareRegions(2);
             while (!Heap.isFull()) {
                 KEPT.add(new byte[Integer.parseInt(arguments[0])]);
             }
@@ -91,17 +90,18 @@ final class FullHeapExitTest {
         }
     }
 
-    /** Takes so many more arrays once the heap counts as full, as threads do that were past their check by then. */
+    /** Takes one more array for each thread of queries once the heap counts as full, as if all were past their check by then. */
     static final class Belated {
         private static final List<byte[]> KEPT = new ArrayList<>(1000);
 
         static void main(String[] arguments) {
-            Heap.keepSpareRegions();
+            int cores = Integer.parseInt(arguments[0]);
+            Heap.takeSpareRegions(cores);
             int bytes = 2_900_000;
             while (!Heap.isFull()) {
                 KEPT.add(new byte[bytes]);
             }
-            for (int array = 0; array < Integer.parseInt(arguments[0]); array++) {
+            for (int array = 0; array < Heap.queryThreads(cores); array++) {
                 KEPT.add(new byte[bytes]);
             }
             Runtime.getRuntime().halt(0);
@@ -111,7 +111,7 @@ final class FullHeapExitTest {
     /** Asks for a thread whose stack no system can give. */
     static final class Threadless {
         static void main(String[] arguments) {
-            FullHeapExit.endsTheProcess();
+            FullHeapExit.endsTheProcess(2);
             Thread.ofPlatform().stackSize(1L << 60).start(() -> {});
         }
     }
@@ -119,7 +119,7 @@ final class FullHeapExitTest {
     /** Asks for one huge array on a statement's thread, and swallows the error as the engine would. */
     static final class Statement {
         static void main(String[] arguments) {
-            FullHeapExit.endsTheProcess();
+            FullHeapExit.endsTheProcess(2);
             Thread.currentThread().setName("query-execution-1");
             Indivisible.Change<RuntimeException> allocation = () -> System.out.println(new byte[1 << 30].length);
             try {
@@ -171,13 +171,13 @@ final class FullHeapExitTest {
 
     @Test
     void itThenStillHasRoomForWhatOtherThreadsHaveBegun() throws Exception {
-        assertThat(run(Belated.class, "G1", "4", "512m").status()).isZero();
+        assertThat(run(Belated.class, "G1", "2", "512m").status()).isZero();
     }
 
-    @Test
-    @KnownBug(value = "many-threads-use-up-the-spare-regions", failsWith = "the status beside many threads")
-    void soItHasOnANodeOfManyThreads() throws Exception {
-        assertThat(run(Belated.class, "G1", "32", "512m").status())
+    @ParameterizedTest
+    @CsvSource({"512m", "1g", "2g"})
+    void soItHasOnANodeOfManyThreads(String heap) throws Exception {
+        assertThat(run(Belated.class, "G1", "32", heap).status())
                 .as("the status beside many threads")
                 .isZero();
     }

@@ -1,6 +1,7 @@
 package dev.weft.sql.trino;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.tables.catalog.Tables;
@@ -63,7 +64,7 @@ final class TrinoConfig {
         // The newer scheduler shares the cores more evenly among queries. It is off because it wakes a hundred times a
         // second even when it has nothing to do, and no case for turning it on is known. See journal/sql-engine.md.
         set("experimental.thread-per-driver-scheduler-enabled", false);
-        set("task.max-worker-threads", Math.max(4, 2 * cores));
+        set("task.max-worker-threads", Heap.queryThreads(cores));
         // A join spills one partition at a time, and with only one it does not spill at all.
         set("task.concurrency", Math.max(2, concurrency));
         set("task.max-writer-count", Math.min(concurrency, 8));

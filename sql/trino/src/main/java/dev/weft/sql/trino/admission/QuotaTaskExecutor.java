@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.SettableFuture;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Heap;
 import dev.weft.sql.preempt.TurnRunner;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.sql.spi.statement.LongWait;
@@ -79,8 +80,9 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             LocalMemoryManager memory,
             HeapGuard heap,
             ClusterNode node) {
-        this.clientTurns = new TurnRunner("turn", node.self().cores(), cpuQuota::waitNanos);
-        this.systemTurns = new TurnRunner("turn", node.self().cores(), () -> 0);
+        int cores = Heap.queryCores(node.self().cores());
+        this.clientTurns = new TurnRunner("turn", cores, cpuQuota::waitNanos);
+        this.systemTurns = new TurnRunner("turn", cores, () -> 0);
         this.heap = heap;
         this.memory = memory.getMemoryPool();
         this.executor = executor;
