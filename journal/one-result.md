@@ -56,6 +56,9 @@ A wrong guess: the report and we thought that a shared aggregate only had to [ke
 
 `RandomStatementsTest` compares statements of views, `WITH` queries and recursions with their parts, run one at a time.
 It ran for an hour on 70d82ad7, on four nodes of a busy machine. All 5,641 statements, of the seeds from 5,000,001 on, agreed with their parts.
+On 377fade0 it fails for 11 of its 40 seeds: ten recursions repeat a step until they pass the depth (O2), and seed 36 shows another column's values (O7).
+
+`RandomLookupsTest` compares lookups of random expressions, errors included, with the short path and sharing on and off. On 377fade0, 13 of its 200 statements differ; those that we read give the message of `fail` as a value (O1).
 
 ## What is left
 

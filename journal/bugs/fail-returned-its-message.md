@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of 377fade0 (O1)
 - **Reproduction:** O1
-- **Test:** `ShortcutsTest.aCallOfFailFailsOnTheShortPathToo`
+- **Test:** `ShortcutsTest.aCallOfFailFailsOnTheShortPathToo`, `RandomLookupsTest`
 
 **How it showed.** `coalesce(iban, fail('no account'))` failed once, and from then on gave the text.
 
