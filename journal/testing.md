@@ -385,4 +385,17 @@ Threads, open files and disks kept their limits, and no answer was wrong.
 
 ## The eighth night
 
-It ran on a busy machine, on ae213a6a with the fixes to scratch and to the pool's pages. It failed: one gateway's memory grew by 1,600 kB a minute, while the other's fell by 49. Threads, open files and disks kept their limits.
+[It ran](runs/20270109T203510-night-e2a7d66.json) on a busy machine, on ae213a6a with the fixes to scratch and to the pool's pages. It failed: one gateway's memory grew by 1,600 kB a minute, while the other's fell by 49. Threads, open files and disks kept their limits.
+
+That gateway did not creep. It rose by 60 MB in the 41st minute and by 85 in the 105th, each time just after a fault of another node, and was level in between.
+To see what such steps are made of, a night of 22 minutes with a fault every minute ran on bb4019ec, and the JVMs' own account was read every 20 s. It failed too, with 1,963 and 5,827 kB a minute, in quarters in which code is still being compiled.
+
+| Part | On the two gateways, in MB |
+|---|---|
+| The heap | 719 and 899, from the first reading to the last |
+| Compiled code and classes | From 230 to 282, and from 210 to 288. The second gained 28 in the minute in which it took on more threads, as a leader or a job's driver does |
+| The JVM's native buffers | Between 18 and 77, and lowest between two attempts of the job |
+| Outside the JVM's account, where the job's blocks are | Between 107 and 242, with swings of up to 92 from one reading to the next |
+
+So the night allows 30 MB to a sum of which one part swings by three times that. We found no leak to mend, and changed neither the limit nor the measure. No ninth night ran, since a pass without a fix would show only luck.
+A measure that leaves out the job's own memory would be the next thing to try, with a second reader.

@@ -360,6 +360,14 @@ class ShortcutsTest {
     }
 
     @Test
+    void anOperandThatFailsBesideANullFailsOnTheShortPathToo() {
+        SoftAssertions.assertSoftly(softly -> compare(
+                softly,
+                "SELECT nullif(if(kind > 0, name), CASE WHEN kind = 1 THEN name ELSE fail(name) END) FROM items WHERE id = $",
+                List.of("1", "7")));
+    }
+
+    @Test
     void oneWhoWaitsCanCancelAndCanAskTwice() {
         String sql = JOIN.formatted(31);
         JsonNode first = sharing.post(sql);

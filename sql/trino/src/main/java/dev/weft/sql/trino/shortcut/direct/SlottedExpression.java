@@ -41,7 +41,8 @@ record SlottedExpression(Supplier<PageProjection> compiled, List<BiFunction<Shor
                 taken.add(let.name());
             }
         });
-        Expression plain = LambdaCaptureDesugaringRewriter.rewrite(expression, new SymbolAllocator(taken));
+        var symbols = new SymbolAllocator(taken);
+        Expression plain = EagerOperands.in(LambdaCaptureDesugaringRewriter.rewrite(expression, symbols), symbols);
         return new SlottedExpression(
                 compiler.compileProjection(plain, Maps.toMap(used, used::indexOf), Optional.empty()),
                 used.stream().map(symbol -> input(symbol, columns)).toList());
