@@ -67,7 +67,7 @@ final class TextFiles implements InputFiles {
                 : Optional.of(sniff(first, options, target));
         firstCutter = cutter(first);
         columns = columnsOf(firstCutter, first.file());
-        survey = dialect.map(csv -> new CsvSurvey(columns.size(), csv));
+        survey = dialect.map(csv -> new CsvSurvey(columns, csv));
     }
 
     @Override

@@ -553,6 +553,34 @@ final class LoadTest {
     }
 
     @Test
+    void aRowThatEqualsTheOnlyNameIsPointedOut() throws IOException {
+        assertThat(load("cities", write("joined.csv", "city\nOslo\nCity\nRome\n"))
+                        .orThrow()
+                        .out())
+                .contains("line 3", "equals the header");
+    }
+
+    @Test
+    void joinedFilesOfParquetAreRefused() throws IOException {
+        Path rows = dir.resolve("rows.parquet");
+        Path none = dir.resolve("none.parquet");
+        LocalCluster.shared()
+                .weft("unload", "--query=SELECT 'PAR1PAR1' mark", rows.toString())
+                .orThrow();
+        LocalCluster.shared()
+                .weft("unload", "--query=SELECT 'a' mark LIMIT 0", none.toString())
+                .orThrow();
+        load("unjoined", rows, none).orThrow();
+
+        for (Path second : List.of(rows, none)) {
+            Path joined = Files.write(
+                    dir.resolve("joined.parquet"), Bytes.concat(Files.readAllBytes(rows), Files.readAllBytes(second)));
+            assertThat(load("unjoined", joined).messages()).contains("joined.parquet", "one by one");
+        }
+        assertThat(sql.column("TABLE unjoined")).containsExactly("PAR1PAR1");
+    }
+
+    @Test
     void otherProgramsEscapesMakeNoText() throws IOException {
         Path file = write("escaped.jsonl", """
                 {"a": 1, "b": "2026-03-01", "c": 47}

@@ -117,7 +117,8 @@ final class TextPiece implements PieceWriter {
                 line.append(quotesAll || needsQuotes(types.get(column), text) ? CsvFields.quoted(text) : text);
             }
         }
-        if (headerNames.repeatIn(column -> Slices.utf8Slice(fields[column])) != HeaderNames.Repeat.NONE) {
+        if (names.size() > 1
+                && headerNames.repeatIn(column -> Slices.utf8Slice(fields[column])) != HeaderNames.Repeat.NONE) {
             throw FileTypes.refusal("a row holds the names of its columns, and would be read back as a second header;"
                     + " unload to JSON Lines or Parquet, or rename a column in a --query");
         }

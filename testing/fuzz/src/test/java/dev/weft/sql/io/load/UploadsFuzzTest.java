@@ -63,7 +63,7 @@ final class UploadsFuzzTest {
                 .run(input -> {
                     var cutter = new CsvCutter(
                             "f.csv", new ByteArrayInputStream(input), DIALECT, input.length % 2 == 0 ? 128 : 1 << 15);
-                    cutter.showTo(new CsvSurvey(cutter.header().size(), DIALECT)::add);
+                    cutter.showTo(new CsvSurvey(cutter.header(), DIALECT)::add);
                     List<Type> types = IntStream.range(0, cutter.header().size())
                             .mapToObj(column -> TYPES.get(column % TYPES.size()))
                             .toList();

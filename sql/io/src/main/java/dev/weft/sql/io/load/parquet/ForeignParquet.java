@@ -230,6 +230,14 @@ public final class ForeignParquet {
                 inspection, chunk, schema.getColumnDescription(chunk.getPath().toArray()), pageBytesMax);
     }
 
+    /** Reads all that lies between the pages and the footer, which may be much. */
+    public void checkIsOneFile() throws IOException {
+        long pagesEnd =
+                rowGroups().stream().mapToLong(group -> group.pages().end()).reduce(0, Math::max);
+        JoinedFiles.refuseSeamIn(
+                inspection, new Extent(pagesEnd, index.before().extent().start()));
+    }
+
     /** The row groups that have rows. */
     public List<Group> rowGroups() {
         List<Group> groups = new ArrayList<>();

@@ -16,6 +16,7 @@ public final class CsvSurvey {
             Pattern.compile("(?i)\\s*(?:(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal):?\\s*");
 
     private final int width;
+    private final HeaderNames names;
     private final boolean knowsQuotes;
     private final BitSet filled = new BitSet();
     private long joinedRows;
@@ -23,9 +24,11 @@ public final class CsvSurvey {
     private long emptyRows;
     private String firstEmptyRow = "";
     private Optional<Sighting> total = Optional.empty();
+    private Optional<String> onlyName = Optional.empty();
 
-    public CsvSurvey(int width, CsvDialect dialect) {
-        this.width = width;
+    public CsvSurvey(List<String> header, CsvDialect dialect) {
+        width = header.size();
+        names = new HeaderNames(header);
         knowsQuotes = dialect.quotes() != CsvDialect.Quotes.UNKNOWN;
     }
 
@@ -38,6 +41,9 @@ public final class CsvSurvey {
         }
         for (int column = filled.nextClearBit(0); column < width; column = filled.nextClearBit(column + 1)) {
             filled.set(column, record.field(column) != null);
+        }
+        if (width == 1 && onlyName.isEmpty() && names.repeatIn(record::field) == HeaderNames.Repeat.ONLY_NAME) {
+            onlyName = Optional.of(record.place());
         }
         if (width > 1 && record.hasOnlyEmptyFields() && emptyRows++ == 0) {
             firstEmptyRow = record.place();
@@ -79,6 +85,8 @@ public final class CsvSurvey {
                     emptyRows,
                     firstEmptyRow));
         }
+        onlyName.ifPresent(place -> notes.add("The row at " + place
+                + " equals the header, and was loaded as data. If files were joined, delete such rows."));
         total.ifPresent(
                 label -> notes.add("The row " + label + " was loaded as data. If it sums up other rows, delete it."));
         return notes;

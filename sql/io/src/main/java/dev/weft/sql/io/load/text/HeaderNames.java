@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class HeaderNames {
     public enum Repeat {
         NONE,
+        /** In a file of one column, that may as well be data. */
+        ONLY_NAME,
         SAME_ORDER,
         OTHER_ORDER
     }
@@ -42,14 +44,14 @@ public final class HeaderNames {
 
     /** @param fields gives a field for each name, which is null if it is empty */
     public Repeat repeatIn(IntFunction<@Nullable Slice> fields) {
-        if (names.size() < 2 || !mayBeNames(fields)) {
+        if (!mayBeNames(fields)) {
             return Repeat.NONE;
         }
         List<String> row = IntStream.range(0, names.size())
                 .mapToObj(column -> plain(written(fields.apply(column)), column))
                 .toList();
         if (row.equals(names)) {
-            return Repeat.SAME_ORDER;
+            return names.size() == 1 ? Repeat.ONLY_NAME : Repeat.SAME_ORDER;
         }
         return hasWord && Set.copyOf(row).containsAll(names) ? Repeat.OTHER_ORDER : Repeat.NONE;
     }

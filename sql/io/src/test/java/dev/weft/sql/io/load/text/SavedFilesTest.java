@@ -245,7 +245,7 @@ final class SavedFilesTest {
         var sniffer = new CsvSniffer("f", file, true, quotes);
         CsvDialect dialect = sniffer.dialect(sniffer.delimiter());
         var cutter = new CsvCutter("f", new ByteArrayInputStream(file), dialect, 1000);
-        var survey = new CsvSurvey(cutter.header().size(), dialect);
+        var survey = new CsvSurvey(cutter.header(), dialect);
         cutter.showTo(survey::add);
         RecordCutter.Cut cut = cutter.next().orElseThrow();
         var records = new CsvRecords("f", cut.firstLine(), cut.bytes(), cut.bytes().length, true, dialect);
