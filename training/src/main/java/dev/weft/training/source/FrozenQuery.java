@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  *     or feed them in another order
  * @param attached present if it reads attached catalogs
  * @param readings for the provenance of the model that it feeds
+ * @param content a digest of the snapshot, less what no row depends on. Releases before format 4 recorded none
  */
 public record FrozenQuery(
         SourceQuery query,
@@ -31,7 +32,8 @@ public record FrozenQuery(
         long timeMillis,
         int format,
         @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Attached> attached,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Reading> readings) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Reading> readings,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> content) {
     /**
      * What the SQL layer knows of a query's attached tables. That can be a list of a million files, so it goes into a file before the query is recorded.
      *
@@ -46,7 +48,16 @@ public record FrozenQuery(
     private static final Pattern FILE_LIST = Pattern.compile(",(\\\\?)\"roots\\1\":\\[[^\\]]*]");
 
     public FrozenQuery(SourceQuery query, String snapshot, List<String> files, List<String> tables, long timeMillis) {
-        this(query, snapshot, files, tables, timeMillis, DataFormat.CURRENT, Optional.empty(), Set.of());
+        this(
+                query,
+                snapshot,
+                files,
+                tables,
+                timeMillis,
+                DataFormat.CURRENT,
+                Optional.empty(),
+                Set.of(),
+                Optional.empty());
     }
 
     public FrozenQuery {
@@ -57,12 +68,12 @@ public record FrozenQuery(
 
     /** Another query of the same tables, at the same moment. */
     public FrozenQuery running(SourceQuery other) {
-        return new FrozenQuery(other, snapshot, files, tables, timeMillis, format, attached, readings);
+        return new FrozenQuery(other, snapshot, files, tables, timeMillis, format, attached, readings, content);
     }
 
     /** The same query, for weights that a release of that format has trained. */
     public FrozenQuery inFormat(int other) {
-        return new FrozenQuery(query, snapshot, files, tables, timeMillis, other, attached, readings);
+        return new FrozenQuery(query, snapshot, files, tables, timeMillis, other, attached, readings, content);
     }
 
     /** The same query, with what is known of its attached tables in a file. */
@@ -75,12 +86,15 @@ public record FrozenQuery(
                 timeMillis,
                 format,
                 Optional.of(new Attached("", Optional.of(file))),
-                readings);
+                readings,
+                content);
     }
 
-    /** Whether the tables of both hold the same rows, though their files may have been merged in between. */
+    /** Whether the tables of both hold the same rows, though their files may have been merged or their comments set in between. */
     public boolean hasSameTablesAs(FrozenQuery other) {
-        return snapshot.equals(other.snapshot) || withoutFiles(snapshot).equals(withoutFiles(other.snapshot));
+        return content.isPresent() && other.content.isPresent()
+                ? content.equals(other.content)
+                : withoutFiles(snapshot).equals(withoutFiles(other.snapshot));
     }
 
     private static String withoutFiles(String snapshot) {
@@ -89,7 +103,7 @@ public record FrozenQuery(
 
     /** The same query, which keeps only some of its files alive, since the others are lost. */
     public FrozenQuery keepingOnly(List<String> whole) {
-        return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format, attached, readings);
+        return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format, attached, readings, content);
     }
 
     /** Whether the release that froze it computed some expressions of times otherwise. */

@@ -39,7 +39,9 @@ final class DefinitionMigrationTest {
                 new Model.Inputs(ENCODING, 1, 1, 10, 0));
         Model now = then.withDefinition(then.definition().altered(Map.of("learning_rate", 5.0)));
         var recipe = new TrainingRecipe(
-                -1, then, new FrozenQuery(QUERY, "", List.of(), List.of(), 0, 0, Optional.empty(), Set.of()));
+                -1,
+                then,
+                new FrozenQuery(QUERY, "", List.of(), List.of(), 0, 0, Optional.empty(), Set.of(), Optional.empty()));
         Transaction stored = Models.put(Transaction.on(Snapshot.EMPTY), now)
                 .put(Versions.recipeKey(now, recipe), recipe)
                 .build();

@@ -163,7 +163,8 @@ final class ClusterFeedsTest {
     @Test
     void theBatchesOfAnOlderReleaseAreNotListed() {
         start(7, row -> row);
-        var older = new FrozenQuery(spec.source().query(), "", List.of(), List.of(), 0, 0, Optional.empty(), Set.of());
+        var older = new FrozenQuery(
+                spec.source().query(), "", List.of(), List.of(), 0, 0, Optional.empty(), Set.of(), Optional.empty());
         assertThatThrownBy(
                         () -> cluster.feeds.getFirst().ids(new FeedSpec(older, spec.encoding(), spec.seed(), BATCH), 1))
                 .isInstanceOf(FeedException.class)

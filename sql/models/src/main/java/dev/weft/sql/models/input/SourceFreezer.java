@@ -1,5 +1,7 @@
 package dev.weft.sql.models.input;
 
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.DataFormat;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
@@ -7,12 +9,15 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.tables.access.Readings;
 import dev.weft.sql.tables.audit.InnerReads;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Fixes all that a source's rows depend on, and refuses one that could give other rows on a second reading. */
@@ -53,14 +58,26 @@ final class SourceFreezer {
                 .filter(pins -> !pins.isEmpty())
                 .map(pins ->
                         new FrozenQuery.Attached(Json.write(new AttachedSource(pins, List.of())), Optional.empty()));
+        FrozenTables abridged = AttachedSource.abridged(frozen);
         return new FrozenQuery(
                 query,
-                Json.write(AttachedSource.abridged(frozen)),
+                Json.write(abridged),
                 frozen.roots(),
                 tables,
                 now.toEpochMilli(),
                 DataFormat.CURRENT,
                 attached,
-                Readings.of(description, snapshot));
+                Readings.of(description, snapshot),
+                Optional.of(contentOf(abridged)));
+    }
+
+    private static String contentOf(FrozenTables tables) {
+        Map<String, String> records = Maps.transformEntries(
+                tables.records(),
+                (key, json) -> Tables.isRelationKey(key)
+                        ? Json.read(json, Relation.class).content()
+                        : json);
+        var bare = new FrozenTables(records, Map.of(), 0, List.of(), tables.attached());
+        return Hashing.sha256().hashUnencodedChars(Json.write(bare)).toString();
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.airlift.json.JsonCodec;
@@ -15,14 +16,34 @@ import java.util.Optional;
     @JsonSubTypes.Type(value = Relation.View.class, name = "view-1")
 })
 public sealed interface Relation {
+    /** A text that two states of a relation share only if a query finds the same in both. Comments and merged files leave it as it is. */
+    String content();
+
     /**
      * @param id survives renaming and replacing
      * @param definedAt the version that last created or replaced the table; files written for an earlier one do not fit
      * @param changedAt the last version that updated, merged or deleted rows, or 0
      * @param keepVersions how many versions stay readable, counting the current one
+     * @param sameAs present if the latest versions have only set comments: the {@link #content} of the one before them
      */
-    record Table(String id, long definedAt, long changedAt, int keepVersions, TableVersion current)
-            implements Relation {}
+    record Table(
+            String id,
+            long definedAt,
+            long changedAt,
+            int keepVersions,
+            TableVersion current,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> sameAs)
+            implements Relation {
+        public Table(String id, long definedAt, long changedAt, int keepVersions, TableVersion current) {
+            this(id, definedAt, changedAt, keepVersions, current, Optional.empty());
+        }
+
+        /** A table that was restored uses some numbers again, at other times. */
+        @Override
+        public String content() {
+            return sameAs.orElseGet(() -> id + " " + current.number() + " " + current.committedAt());
+        }
+    }
 
     /** @param definition in Trino's own JSON */
     record View(String definition) implements Relation {
@@ -35,6 +56,15 @@ public sealed interface Relation {
 
         public ConnectorViewDefinition decoded() {
             return CODEC.fromJson(definition);
+        }
+
+        @Override
+        public String content() {
+            ConnectorViewDefinition view = decoded();
+            List<ViewColumn> columns = view.getColumns().stream()
+                    .map(column -> new ViewColumn(column.getName(), column.getType(), Optional.empty()))
+                    .toList();
+            return with(columns, Optional.empty(), view.getOwner()).definition;
         }
 
         public View withComment(Optional<String> comment) {

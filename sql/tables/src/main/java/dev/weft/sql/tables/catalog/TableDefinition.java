@@ -43,6 +43,13 @@ public record TableDefinition(
                 .toList());
     }
 
+    TableDefinition withoutComments() {
+        return withColumns(columns.stream()
+                        .map(column -> column.withComment(Optional.empty()))
+                        .toList())
+                .withComment(Optional.empty());
+    }
+
     public TableDefinition withComment(Optional<String> newComment) {
         return new TableDefinition(columns, partitionedBy, bucketedBy, bucketCount, newComment);
     }

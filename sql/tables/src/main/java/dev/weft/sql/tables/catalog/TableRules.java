@@ -19,6 +19,7 @@ import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.TableNotFoundException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The changes that can be made to schemas, tables and views. Each is a pure function that adds its conditions and
@@ -118,18 +119,35 @@ public final class TableRules {
         TableVersion next =
                 new TableVersion(table.current().number() + 1, change.commitDate(), operation, definition, roots);
         long changedAt = operation.changesRows() ? next.number() : table.changedAt();
-        succeed(change, name, table, new Table(table.id(), table.definedAt(), changedAt, table.keepVersions(), next));
+        boolean onlyComments = operation == TableOperation.ALTER
+                && roots.equals(table.current().roots())
+                && definition
+                        .withoutComments()
+                        .equals(table.current().definition().withoutComments());
+        Optional<String> sameAs = Optional.of(table.content()).filter(_ -> onlyComments);
+        succeed(
+                change,
+                name,
+                table,
+                new Table(table.id(), table.definedAt(), changedAt, table.keepVersions(), next, sameAs));
     }
 
     /** Gives the current version other files, which hold the same rows. */
     static void replaceFiles(Transaction.Builder change, SchemaTableName name, Table table, List<Subtree> roots) {
         TableVersion old = table.current();
         var same = new TableVersion(old.number(), old.committedAt(), old.operation(), old.definition(), roots);
-        store(change, name, new Table(table.id(), table.definedAt(), table.changedAt(), table.keepVersions(), same));
+        store(
+                change,
+                name,
+                new Table(
+                        table.id(), table.definedAt(), table.changedAt(), table.keepVersions(), same, table.sameAs()));
     }
 
     public static void keepVersions(Transaction.Builder change, SchemaTableName name, Table table, int count) {
-        store(change, name, new Table(table.id(), table.definedAt(), table.changedAt(), count, table.current()));
+        store(
+                change,
+                name,
+                new Table(table.id(), table.definedAt(), table.changedAt(), count, table.current(), table.sameAs()));
     }
 
     public static void createView(Transaction.Builder change, SchemaTableName name, View view, boolean replace) {
