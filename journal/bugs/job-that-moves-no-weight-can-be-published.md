@@ -2,15 +2,17 @@
 
 - **Area:** models
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of models
 - **Reproduction:** none
-- **Test:** `VerdictsTest.aRateThatMovesOnlyTheMomentsPublishesNothing`
+- **Test:** `VerdictsTest.aRateThatMovesOnlyTheMomentsPublishesNothing`, `VerdictsTest.aJobAfterTheRateHasDecayedToNothingIsWithheld`
 
 **How it showed.** Adam at a rate of 1e-46 published the initial weights. A job after `decay_to = 0` had ended published those that it began with.
 
 **Cause.** `Judgement.hasSameWeights` goes by the fingerprint, which includes the moments, and is asked only if the parent is untrained.
 
-**What was tried.** Nothing yet.
+**Fix.** A version records a second fingerprint, of its matrices without the optimizer's moments and pending steps. It is summed from the same hashes, so it takes no further pass. Each checkpoint notes whether it has changed since the job began,
+and a result for which it has not is withheld. That now holds for programs with `MINIMIZE` too.
 
-**Until it is fixed.** Look at `learning_rate` in the model's versions.
+**Cost.** About 30 bytes in each version's record. Keyed tables store their moments in their rows and do not count, so a program of the user's own that has any is judged as before. So is the first checkpoint after a version of an earlier release.
+An average of the weights that still closes in on the live ones counts as moving, since its predictions do.

@@ -21,6 +21,7 @@ import dev.weft.training.reshaping.ReshapingService.Piece;
 import dev.weft.training.reshaping.ReshapingService.Retired;
 import dev.weft.training.version.BlockShape;
 import dev.weft.training.version.HolderCalls;
+import dev.weft.training.version.PartWriter;
 import dev.weft.training.version.ShardWriter;
 import dev.weft.training.version.StoredShard;
 import dev.weft.training.version.Version;
@@ -65,12 +66,11 @@ record Reshaper(ClusterNode cluster, Store store) {
                         .map(pieces ->
                                 new Order(reshaping, original.manifest(), new BlockShape(side, side), pieces, lease))
                         .toList());
-        List<Long> retired = onNodes(
-                ReshapingService.FINGERPRINT,
-                filesOf(Maps.filterKeys(reshaping.shapesOf(reshaping.before()), slot -> !shared.contains(slot)), side)
-                        .stream()
-                        .map(pieces -> new Retired(original.manifest(), pieces))
-                        .toList());
+        Map<Slot, Rect> retired =
+                Maps.filterKeys(reshaping.shapesOf(reshaping.before()), slot -> !shared.contains(slot));
+        long retiredWeights = fingerprintOf(original, Maps.filterKeys(retired, PartWriter::holdsWeights), side);
+        long retiredRest =
+                fingerprintOf(original, Maps.filterKeys(retired, slot -> !PartWriter.holdsWeights(slot)), side);
 
         List<StoredShard> shards = new ArrayList<>();
         Map<List<Slot>, List<Slot>> namesNow = new HashMap<>();
@@ -90,13 +90,24 @@ record Reshaper(ClusterNode cluster, Store store) {
                 old.history());
         long addedFingerprint =
                 parts.stream().mapToLong(VersionPart::fingerprint).sum()
-                        - retired.stream().mapToLong(Long::longValue).sum()
+                        - retiredWeights
+                        - retiredRest
                         + addedByRenaming(old.shards(), namesNow);
+        long addedOfWeights = parts.stream().mapToLong(VersionPart::ofWeights).sum() - retiredWeights;
         int copies = parts.stream().mapToInt(VersionPart::minCopies).reduce(original.minCopies(), Math::min);
         return new Made(
                 content,
-                original.changedBy(addedFingerprint, content.bytes() - old.bytes())
+                original.changedBy(addedFingerprint, addedOfWeights, content.bytes() - old.bytes())
                         .withFiles(original.manifest(), copies));
+    }
+
+    private long fingerprintOf(Version version, Map<Slot, Rect> matrices, int side) {
+        List<Retired> orders = filesOf(matrices, side).stream()
+                .map(pieces -> new Retired(version.manifest(), pieces))
+                .toList();
+        return onNodes(ReshapingService.FINGERPRINT, orders).stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private static List<StoredShard> shardsOf(KeyedTable table, List<Slot> formerly, VersionManifest old) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.weft.language.Slot;
+import dev.weft.language.network.Minimization;
 import dev.weft.store.FileWriter;
 import dev.weft.store.StoredFile;
 import dev.weft.tensor.Matrix;
@@ -39,6 +40,7 @@ public final class PartWriter implements AutoCloseable {
     private final List<Placed> placed = new ArrayList<>();
     private long staged;
     private long fingerprint;
+    private long ofWeights;
 
     /** @param stage from {@link #newStage}; one writer after another may use it */
     public PartWriter(FileWriter file, BlockShape block, MemorySegment stage) {
@@ -55,6 +57,7 @@ public final class PartWriter implements AutoCloseable {
     public void add(Slot slot, Rect rect, Matrix values) {
         placed.add(new Placed(slot, rect, file.position() + staged));
 
+        long before = fingerprint;
         List<Span> columns = block.columns(rect, rect);
         for (Span band : block.bands(rect, rect)) {
             for (Span cols : columns) {
@@ -71,6 +74,14 @@ public final class PartWriter implements AutoCloseable {
                 staged += stored.bytes();
             }
         }
+        if (holdsWeights(slot)) {
+            ofWeights += fingerprint - before;
+        }
+    }
+
+    /** Whether a slot counts for {@link Standing#weights}. */
+    public static boolean holdsWeights(Slot slot) {
+        return !Minimization.isBookkeeping(slot.family());
     }
 
     /** What a rectangle of a slot adds to a version's fingerprint. */
@@ -88,7 +99,7 @@ public final class PartWriter implements AutoCloseable {
         List<StoredTile> tiles = placed.stream()
                 .map(tile -> new StoredTile(tile.slot, tile.rect, block, stored.ref(), tile.offset))
                 .toList();
-        return new VersionPart(stored, tiles, fingerprint);
+        return new VersionPart(stored, tiles, fingerprint, ofWeights, List.of());
     }
 
     private void flush() {

@@ -15,14 +15,19 @@ import java.util.Optional;
  * @param unknownShare of the labels in its job's source, which the model could not learn. It is empty if those were not counted
  * @param refitted whether its recipe names the tables of a refit, on which it was never judged. Its held-out rows are then those of
  *     the version that was refitted, and cannot be drawn again
+ * @param weights the fingerprint of its matrices without the optimizer's bookkeeping. Releases before format 4 recorded none
+ * @param unmoved whether its job's iterations have moved none of those weights so far
  */
 public record Standing(
         @JsonInclude(NON_DEFAULT) Optional<Flaw> flaw,
         @JsonInclude(NON_DEFAULT) float unlabelledShare,
         @JsonInclude(NON_DEFAULT) float decline,
         @JsonInclude(NON_DEFAULT) Optional<Float> unknownShare,
-        @JsonInclude(NON_DEFAULT) boolean refitted) {
-    public static final Standing NONE = new Standing(Optional.empty(), 0, 0, Optional.empty(), false);
+        @JsonInclude(NON_DEFAULT) boolean refitted,
+        @JsonInclude(NON_DEFAULT) Optional<Long> weights,
+        @JsonInclude(NON_DEFAULT) boolean unmoved) {
+    public static final Standing NONE =
+            new Standing(Optional.empty(), 0, 0, Optional.empty(), false, Optional.empty(), false);
 
     /** What keeps a version from being published, unless a person asks for that. */
     public enum Flaw {
@@ -47,7 +52,7 @@ public record Standing(
     }
 
     public Standing withFlaw(Optional<Flaw> other) {
-        return new Standing(other, unlabelledShare, decline, unknownShare, refitted);
+        return new Standing(other, unlabelledShare, decline, unknownShare, refitted, weights, unmoved);
     }
 
     /** This standing after a check, whose outcome replaces that of any earlier one. */
@@ -58,15 +63,25 @@ public record Standing(
     public Standing counted(RowCounts source) {
         double unknown = (double) source.unknownLabels() / Math.max(1, source.rows() - source.unlabelled());
         return new Standing(
-                flaw, (float) source.shareOf(source.unlabelled()), decline, Optional.of((float) unknown), refitted);
+                flaw,
+                (float) source.shareOf(source.unlabelled()),
+                decline,
+                Optional.of((float) unknown),
+                refitted,
+                weights,
+                unmoved);
     }
 
     public Standing withDecline(float share) {
-        return new Standing(flaw, unlabelledShare, share, unknownShare, refitted);
+        return new Standing(flaw, unlabelledShare, share, unknownShare, refitted, weights, unmoved);
     }
 
     public Standing afterRefit() {
-        return new Standing(flaw, unlabelledShare, decline, unknownShare, true);
+        return new Standing(flaw, unlabelledShare, decline, unknownShare, true, weights, unmoved);
+    }
+
+    public Standing withWeights(Optional<Long> fingerprint, boolean asAtTheStart) {
+        return new Standing(flaw, unlabelledShare, decline, unknownShare, refitted, fingerprint, asAtTheStart);
     }
 
     /** The decline of a version that replaces this one, from the losses of both on the same rows. */

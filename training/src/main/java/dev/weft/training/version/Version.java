@@ -117,6 +117,7 @@ public record Version(
     public static Version of(
             long number, List<VersionPart> parts, StoredFile manifest, Optional<Float> loss, long job) {
         long fingerprint = parts.stream().mapToLong(VersionPart::fingerprint).sum();
+        long ofWeights = parts.stream().mapToLong(VersionPart::ofWeights).sum();
         int minCopies = parts.stream()
                 .mapToInt(VersionPart::minCopies)
                 .reduce(Set.copyOf(manifest.machines()).size(), Math::min);
@@ -127,14 +128,15 @@ public record Version(
                         .mapToLong(StoredShard::bytes)
                         .sum();
         return new Version(
-                number,
-                Instant.now(),
-                HexFormat.of().toHexDigits(fingerprint),
-                minCopies,
-                bytes,
-                loss,
-                job,
-                manifest.ref());
+                        number,
+                        Instant.now(),
+                        HexFormat.of().toHexDigits(fingerprint),
+                        minCopies,
+                        bytes,
+                        loss,
+                        job,
+                        manifest.ref())
+                .judged(standing -> standing.withWeights(Optional.of(ofWeights), false));
     }
 
     /** The version of the named model that this one was made from in the given way. */
@@ -222,10 +224,11 @@ public record Version(
     }
 
     /** This record, for a state that has gained or lost elements. */
-    public Version changedBy(long addedFingerprint, long addedBytes) {
+    public Version changedBy(long addedFingerprint, long addedOfWeights, long addedBytes) {
         return changed(copy -> {
             copy.fingerprint =
                     HexFormat.of().toHexDigits(HexFormat.fromHexDigitsToLong(fingerprint) + addedFingerprint);
+            copy.standing = standing.withWeights(standing.weights().map(known -> known + addedOfWeights), false);
             copy.bytes += addedBytes;
         });
     }

@@ -8,17 +8,14 @@ import java.util.Set;
  * One node's share of a version, once it is synced.
  *
  * @param fingerprint the parts' fingerprints add up to the version's
+ * @param ofWeights these add up to {@link Standing#weights}
  * @param keyed its share of each keyed table
  */
 public record VersionPart(
-        StoredFile stored, List<StoredTile> tiles, long fingerprint, List<ShardWriter.Written> keyed) {
+        StoredFile stored, List<StoredTile> tiles, long fingerprint, long ofWeights, List<ShardWriter.Written> keyed) {
     public VersionPart {
         tiles = List.copyOf(tiles);
         keyed = keyed == null ? List.of() : List.copyOf(keyed);
-    }
-
-    public VersionPart(StoredFile stored, List<StoredTile> tiles, long fingerprint) {
-        this(stored, tiles, fingerprint, List.of());
     }
 
     public VersionPart with(List<ShardWriter.Written> shards) {
@@ -29,6 +26,7 @@ public record VersionPart(
                         + shards.stream()
                                 .mapToLong(ShardWriter.Written::fingerprint)
                                 .sum(),
+                ofWeights,
                 shards);
     }
 

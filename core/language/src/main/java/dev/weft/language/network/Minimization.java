@@ -107,6 +107,11 @@ public final class Minimization {
                 : Optional.empty();
     }
 
+    /** Whether a family is named like those of the optimizer's state that can change while no weight does. */
+    public static boolean isBookkeeping(String family) {
+        return Stream.of(MOMENT + 1, MOMENT + 2, PENDING, GRADIENT).anyMatch(family::endsWith);
+    }
+
     /** The families of state that the optimizer keeps for one that it trains. */
     public static Stream<String> stateKeptFor(String parameter, Optimization options) {
         return Stream.of(

@@ -174,7 +174,7 @@ public final class Jobs {
         counts.filter(_ -> job.counts().isEmpty() && version.number() > 0)
                 .ifPresent(found -> put(transaction, job.counted(found)));
         Version checkpoint = Judgement.ofCheckpoint(
-                recipe.model(),
+                job,
                 Versions.latest(snapshot, recipe.model()),
                 version,
                 job.counts().or(() -> counts).filter(_ -> version.number() > 0));

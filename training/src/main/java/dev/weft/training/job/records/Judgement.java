@@ -1,7 +1,6 @@
 package dev.weft.training.job.records;
 
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.language.network.Optimization;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelOptions;
@@ -37,14 +36,17 @@ record Judgement(Optional<Version> result, Optional<String> objection) {
     }
 
     /** A version that iterations have made, with what is known of it as it is committed. */
-    static Version ofCheckpoint(Model model, Optional<Version> parent, Version version, Optional<RowCounts> counts) {
-        boolean untrained = parent.filter(before -> before.isUntrained() && hasSameWeights(model, before, version))
+    static Version ofCheckpoint(Job job, Optional<Version> parent, Version version, Optional<RowCounts> counts) {
+        Model model = job.recipe().orElseThrow().model();
+        Optional<Version> alike = parent.filter(before -> hasSameWeights(model, before, version));
+        boolean unmoved = alike.filter(
+                        before -> !job.hasMade(before) || before.standing().unmoved())
                 .isPresent();
+        Optional<Standing.Flaw> flaw = alike.filter(Version::isUntrained)
+                .map(_ -> Standing.Flaw.UNTRAINED)
+                .or(version.standing()::flaw);
         return counted(
-                untrained
-                        ? version.judged(standing -> standing.withFlaw(Optional.of(Standing.Flaw.UNTRAINED)))
-                        : version,
-                counts);
+                version.judged(standing -> standing.withFlaw(flaw).withWeights(standing.weights(), unmoved)), counts);
     }
 
     /** A job that only restores its best version scans nothing, and that version has the counts of the same rows. */
@@ -52,14 +54,25 @@ record Judgement(Optional<Version> result, Optional<String> objection) {
         return version.judged(standing -> counts.map(standing::counted).orElse(standing));
     }
 
-    /** A program of the model's own may mean its state to stay, or may learn without the rate. */
+    /**
+     * A program without MINIMIZE may mean its state to stay. Keyed tables have no fingerprint without their moments; the standard
+     * network trains matrices along with them, which a program of the model's own need not.
+     */
     private static boolean hasSameWeights(Model model, Version parent, Version version) {
         ModelOptions options = model.options();
-        boolean halfAStep =
-                options.optimization().filter(Optimization::provisional).isPresent()
-                        && parent.number() / 2 == version.number() / 2;
-        return halfAStep
-                || (options.network().isPresent()
-                        && (options.learningRate() == 0 || version.fingerprint().equals(parent.fingerprint())));
+        if (options.optimization().isEmpty()) {
+            return false;
+        }
+        if (parent.standing().weights().isPresent()
+                && (options.network().isPresent()
+                        || model.program().keyedTables().isEmpty())) {
+            return parent.standing().weights().equals(version.standing().weights());
+        }
+        boolean halfAStep = options.optimization().get().provisional() && parent.number() / 2 == version.number() / 2;
+        return parent.isUntrained()
+                && (halfAStep
+                        || (options.network().isPresent()
+                                && ((float) options.learningRate() == 0
+                                        || version.fingerprint().equals(parent.fingerprint()))));
     }
 }

@@ -21,6 +21,11 @@ final class Objections {
         if (result.isUntrained()) {
             return Optional.of(Standing.Flaw.UNTRAINED.of(result.number()));
         }
+        if (result.standing().unmoved() && result.origin().isEmpty()) {
+            return Optional.of(
+                    "The job moved no weight, so version %d has learned nothing new; look at learning_rate, decay_iterations and decay_to"
+                            .formatted(result.number()));
+        }
         if (result.standing().unknownShare().isEmpty()) {
             return Optional.of("It is not known how many rows were skipped for version %d; ALTER MODEL can PUBLISH it"
                     .formatted(result.number()));

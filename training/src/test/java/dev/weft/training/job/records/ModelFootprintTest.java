@@ -33,7 +33,14 @@ final class ModelFootprintTest {
                 Optional.of(new Version.HeldOut(file, Optional.of(1 / 3f))),
                 Optional.empty(),
                 false,
-                new Standing(Optional.empty(), 0.12345678f, 0, Optional.of(0.12345678f), false),
+                new Standing(
+                        Optional.empty(),
+                        0.12345678f,
+                        0,
+                        Optional.of(0.12345678f),
+                        false,
+                        Optional.of(Long.MIN_VALUE),
+                        true),
                 List.of());
         String json = Json.write(checkpoint);
 
