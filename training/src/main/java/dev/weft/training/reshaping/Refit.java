@@ -38,14 +38,21 @@ public final class Refit {
     /**
      * Merges the two. The rate of masking is that of the model's options.
      *
-     * @param rederived the columns that now get other values from the same rows, in any case, if that could be found out
+     * @param rederived the columns that now get other values from the same rows, in any case
+     * @param doubtful those of which that could not be found out. They keep their weights
      * @param carriesOver whether the model's state can follow a change of its inputs
      */
-    public Refit(Encoding old, Encoding fitted, double maskRate, Optional<Set<String>> rederived, boolean carriesOver) {
-        afresh = rederived.filter(_ -> carriesOver).orElse(Set.of());
-        keepsPredictions = rederived
-                .filter(names -> old.features().stream().map(Feature::column).noneMatch(names::contains))
-                .isPresent();
+    public Refit(
+            Encoding old,
+            Encoding fitted,
+            double maskRate,
+            Set<String> rederived,
+            Set<String> doubtful,
+            boolean carriesOver) {
+        afresh = carriesOver ? rederived : Set.of();
+        keepsPredictions = old.features().stream()
+                .map(Feature::column)
+                .noneMatch(name -> rederived.contains(name) || doubtful.contains(name));
         this.old = old;
         this.fitted = fitted;
         keepOrDropOldFeatures(maskRate, carriesOver);

@@ -68,11 +68,8 @@ final class MovingDataTest {
             })
     void aRefitLetsAColumnBeLearnedThatWasConstant(String column) {
         train(column.replace("%s", "0") + " AS x, id % 7 > 4 AS y");
-        assertThat(row(
-                        sql,
-                        "ALTER MODEL outdated REFIT AS SELECT %s AS x, id %% 7 > 4 AS y FROM ids"
-                                .formatted(column.replace("%s", "id % 7"))))
-                .containsEntry("published", true);
+        load(column.replace("%s", "id % 7") + " AS x, id % 7 > 4 AS y");
+        assertThat(row(sql, "ALTER MODEL outdated REFIT")).containsEntry("published", true);
         sql.run("TRAIN MODEL outdated FOR 200 ITERATIONS");
         assertThat(sql.doubleValue(
                         "SELECT accuracy FROM TABLE(evaluate('outdated', TABLE(SELECT %s AS x, id %% 7 > 4 AS y FROM ids)))"
@@ -83,7 +80,8 @@ final class MovingDataTest {
     @Test
     void aRefitWarnsOfNumbersBeyondTheBoundsThatStay() {
         train("sin(id) AS x, id % 2 = 0 AS y");
-        sql.run("ALTER MODEL outdated REFIT AS SELECT 50 * sin(id) AS x, id % 2 = 0 AS y FROM ids");
+        load("50 * sin(id) AS x, id % 2 = 0 AS y");
+        sql.run("ALTER MODEL outdated REFIT");
         assertThat(sql.value("SELECT warning FROM outdated.input_columns WHERE column_name = 'x'"))
                 .asString()
                 .contains("beyond the bounds of its first fit");
@@ -107,10 +105,14 @@ final class MovingDataTest {
                         .isCloseTo(share, within(0.04)));
     }
 
+    private static void load(String columns) {
+        sql.execute("CREATE OR REPLACE TABLE readings AS SELECT %s FROM ids".formatted(columns));
+    }
+
     private static void train(String columns) {
+        load(columns);
         sql.run(
-                "CREATE OR REPLACE MODEL outdated WITH (label = 'y', hidden = ARRAY[], learning_rate = 0.1, optimizer = 'adam', batch_size = 100) AS SELECT %s FROM ids"
-                        .formatted(columns));
+                "CREATE OR REPLACE MODEL outdated WITH (label = 'y', hidden = ARRAY[], learning_rate = 0.1, optimizer = 'adam', batch_size = 100) AS TABLE readings");
         sql.run("TRAIN MODEL outdated TO VERSION 50");
     }
 }

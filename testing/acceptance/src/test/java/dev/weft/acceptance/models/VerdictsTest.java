@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -187,7 +186,6 @@ final class VerdictsTest {
     }
 
     @Test
-    @KnownBug(value = "refit-overlooks-what-its-query-derives-otherwise", failsWith = "the changes of the refit")
     void aRefitWhoseQueryHasOtherIdsSaysThatItSplitsAnew() {
         train("holdout = 0.3", "id, x, y");
         assertThat(row(sql, "ALTER MODEL judged REFIT AS SELECT id + 1000000 AS id, x, y FROM nights")
@@ -196,8 +194,90 @@ final class VerdictsTest {
                 .contains("split anew");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, 1 - x AS x, y FROM nights",
+                "SELECT id, least(x, 0.99) AS x, y FROM nights WHERE id > 500",
+                "WITH turned AS (SELECT id, -x AS x, y FROM nights) TABLE turned",
+                "SELECT id, z AS x, nights.y FROM nights JOIN clean USING (id)",
+                "SELECT id, lag(x) OVER (ORDER BY id) AS x, y FROM nights"
+            })
+    void aFeatureThatTheQueryDerivesOtherwiseStartsAfresh(String query) {
+        train("holdout = 0.3", "id, x, y");
+        Map<String, Object> refit = row(sql, "ALTER MODEL judged REFIT AS " + query);
+        assertThat(refit).containsEntry("published", false);
+        assertThat(refit.toString())
+                .contains("x: starts afresh, since it is derived in another way")
+                .doesNotContain("holdout");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, x, y FROM nights WHERE id BETWEEN 500 AND 1500",
+                "SELECT CAST(id AS varchar) AS id, x + 0 AS x, y FROM nights",
+                "SELECT CAST(id AS decimal(20, 0)) AS id, x, y FROM nights WHERE x > 0",
+                "SELECT id, x, y FROM clean WHERE id > 100",
+                "SELECT id, x, y FROM nights JOIN (SELECT id FROM clean WHERE z > 0) USING (id)",
+                "TABLE nights UNION ALL SELECT -id, z, y FROM clean",
+                "SELECT id, sin(id) AS x, y FROM clean"
+            })
+    void aQueryThatOnlyChoosesOtherRowsOrWordsChangesNothing(String query) {
+        train("holdout = 0.3", "id, x, y");
+        assertThat(row(sql, "ALTER MODEL judged REFIT AS " + query))
+                .containsEntry("changes", List.of())
+                .containsEntry("published", true);
+    }
+
     @Test
-    @KnownBug(value = "job-that-moves-no-weight-can-be-published", failsWith = "TRAIN MODEL judged TO VERSION 2")
+    void aFormulaThatStaysIsKnownAgainAmongOtherRows() {
+        train("holdout = 0.3", "id, x, y");
+        String refit = """
+        ALTER MODEL judged REFIT AS SELECT id, reduce(ARRAY[x], 0e0, (%1$s, v) -> %1$s + v * x, s -> s) AS x, y,
+        avg(x) OVER (PARTITION BY id %% 5) AS usual, CASE id %% 2 WHEN 0 THEN x END AS even FROM nights WHERE id > %2$d""";
+        sql.run(refit.formatted("a", 0));
+        assertThat(row(sql, refit.formatted("b", 100)).toString()).doesNotContain("afresh", "not known");
+    }
+
+    @Test
+    void aColumnThatCannotBeComparedKeepsItsWeightsButIsNotPublished() {
+        train("holdout = 0.3", "id, x, y");
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT id AS n, x AS w, y FROM clean");
+        assertPublished("ALTER MODEL judged REFIT AS SELECT n AS id, w AS x, y FROM nights", true);
+        sql.execute("CREATE OR REPLACE TABLE nights AS SELECT id + 5 AS m, -x AS v, y FROM clean");
+        Map<String, Object> refit = row(sql, "ALTER MODEL judged REFIT AS SELECT m AS id, v AS x, y FROM nights");
+        assertThat(refit).containsEntry("published", false);
+        assertThat(refit.toString()).contains("may be split anew").doesNotContain("afresh");
+    }
+
+    @Test
+    void idsThatBecomeOtherTextsSplitAnew() {
+        train("holdout = 0.3", "id, x, y");
+        assertThat(row(sql, "ALTER MODEL judged REFIT TRANSFORM (format('n%d', id) AS id, x, y)")
+                        .toString())
+                .contains("split anew");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sgd", "adam"})
+    void aJobAfterTheRateHasDecayedToNothingIsWithheld(String optimizer) {
+        train("optimizer = '%s', decay_iterations = 50, decay_to = 0".formatted(optimizer), "id, x, y");
+        assertThat(nextObjection()).contains("moved no weight");
+        sql.run("ALTER MODEL judged REFIT AS SELECT *, cos(id) AS noise FROM nights");
+        assertThat(row(sql, "TRAIN MODEL judged FOR 9 ITERATIONS WITH (commit_every = 2)")
+                        .toString())
+                .contains("moved no weight");
+    }
+
+    @Test
+    void aJobThatMovesWeightsOnlyAtFirstIsPublished() {
+        sql.run("CREATE OR REPLACE MODEL judged WITH (%s, decay_iterations = 3, decay_to = 0) AS TABLE clean"
+                .formatted(QUICK));
+        assertPublished("TRAIN MODEL judged TO VERSION 20 WITH (commit_every = 2)", true);
+    }
+
+    @Test
     void aRateThatMovesOnlyTheMomentsPublishesNothing() {
         sql.run(
                 "CREATE OR REPLACE MODEL judged WITH (label = 'y', optimizer = 'adam', learning_rate = 1e-46) AS SELECT x, y FROM clean");
@@ -205,14 +285,31 @@ final class VerdictsTest {
     }
 
     @Test
-    @KnownBug(value = "comment-resets-early-stopping", failsWith = "the version after a comment")
     void aCommentDoesNotUndoAnEarlyStop() {
         train("holdout = 0.3, validate_every = 20, patience = 1, min_delta = 0.9", "id, x, y");
         Object stoppedAt = published("judged");
         sql.execute("COMMENT ON TABLE nights IS 'loaded daily'");
+        sql.execute("COMMENT ON COLUMN nights.x IS 'a reading'");
+        sql.execute("ALTER TABLE nights SET PROPERTIES keep_versions = 7");
         assertThat(row(sql, "TRAIN MODEL judged TO VERSION 100").get("version"))
                 .as("the version after a comment")
                 .isEqualTo(stoppedAt);
+        sql.execute("DELETE FROM nights WHERE id = 1");
+        sql.execute("COMMENT ON TABLE nights IS 'loaded weekly'");
+        assertThat(row(sql, "TRAIN MODEL judged TO VERSION 100").get("version")).isNotEqualTo(stoppedAt);
+    }
+
+    @Test
+    void norDoesACommentOnAView() {
+        train("holdout = 0.3, validate_every = 20, patience = 1, min_delta = 0.9", "id, x, y");
+        sql.execute("CREATE OR REPLACE VIEW shown AS TABLE nights");
+        sql.run("ALTER MODEL judged REFIT AS TABLE shown");
+        Object stoppedAt = row(sql, "TRAIN MODEL judged TO VERSION 300").get("version");
+        sql.execute("COMMENT ON VIEW shown IS 'all nights'");
+        sql.execute("COMMENT ON COLUMN shown.x IS 'a reading'");
+        assertThat(row(sql, "TRAIN MODEL judged TO VERSION 300")).containsEntry("version", stoppedAt);
+        sql.execute("CREATE OR REPLACE VIEW shown AS SELECT * FROM nights WHERE id > 1");
+        assertThat(row(sql, "TRAIN MODEL judged TO VERSION 300").get("version")).isNotEqualTo(stoppedAt);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.weft.sql.models.input;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.executor.memory.OutOfBudgetException;
+import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.store.LostFileException;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.LostSource;
@@ -17,11 +18,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Says whose fault it is that a source's query failed, by the error's code and the types of its causes. */
-final class SourceFailures {
+public final class SourceFailures {
     /** The errors of a query that is too large in itself, unlike one that other queries have crowded out. */
     private static final Set<ErrorCode> OVER_A_LIMIT = Stream.of(
                     StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT,
@@ -57,6 +59,23 @@ final class SourceFailures {
             OutOfMemoryError.class);
 
     private SourceFailures() {}
+
+    /**
+     * The outcome of some queries, or nothing if their tables are gone, out of the cluster's reach or no longer suit them. A fault of the
+     * cluster itself, or a cancellation, is thrown, since it says nothing of the tables.
+     */
+    public static <T> Optional<T> unlessUnreadable(InternalQueries queries, Supplier<T> work) {
+        try {
+            return Optional.of(work.get());
+        } catch (TrinoException e) {
+            List<RemoteFailure> causes = queries.causesOf(e);
+            if (AttachedFailures.translate(e, causes).isEmpty()
+                    && Diagnosis.of(translate(e, causes)).outlook() == Diagnosis.Outlook.PASSING) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
 
     static RuntimeException translate(TrinoException failure, List<RemoteFailure> causes) {
         Optional<RuntimeException> ofACatalog = AttachedFailures.translate(failure, causes);

@@ -20,6 +20,7 @@ import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
@@ -40,6 +41,7 @@ import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
 import io.trino.spi.type.VarcharType;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -48,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -103,17 +106,27 @@ record ChangingStatements(
                     encodingOptions,
                     old,
                     trained ? Holdout.of(old) : seen.options().holdout());
+            ModelDefinition definition = redefined.apply(seen).definition();
+            QueryComparison.Outcome ofQuery = trained
+                    ? compared(change.snapshot(), seen, old, definition, frozen)
+                    : QueryComparison.Outcome.ALIKE;
+            List<String> altered = Stream.concat(retyped.stream(), ofQuery.otherwise().stream())
+                    .toList();
             Optional<Set<String>> rederived = new Derivations(sources.engine().queries(), frozen)
-                    .changedBetween(seen.definition(), redefined.apply(seen).definition(), retyped);
+                    .changedBetween(seen.definition(), definition, altered);
+            Set<String> doubtful = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            doubtful.addAll(ofQuery.doubtful());
+            doubtful.addAll(rederived.isEmpty() ? old.columns() : List.of());
             var merged = new Refit(
                     old,
                     fitted.encoding(),
                     encodingOptions.maskRate(),
-                    rederived,
+                    rederived.orElse(Set.of()),
+                    doubtful,
                     seen.options().network().isPresent());
             List<String> changes = new ArrayList<>(inWords(merged.changes()));
             Encoding encoding = trained
-                    ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), frozen, changes::add)
+                    ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), doubtful, frozen, changes::add)
                     : fitted.encoding()
                             .holdingOut(seen.options().holdout().map(split -> split.firstOf(fitted.encoding())));
             if (!encoding.embedded().isEmpty()) {
@@ -158,6 +171,15 @@ record ChangingStatements(
         }
     }
 
+    private QueryComparison.Outcome compared(
+            Snapshot snapshot, Model model, Encoding old, ModelDefinition next, FrozenQuery frozen) {
+        FrozenQuery trainedOn = Versions.recipeOf(
+                        snapshot, model, Versions.latest(snapshot, model).orElseThrow())
+                .source();
+        return new QueryComparison(sources.engine().queries(), snapshot, Instant.ofEpochMilli(frozen.timeMillis()))
+                .between(model.definition(), next, trainedOn, old.columns());
+    }
+
     /** Whether rows that were drawn for the old encoding would mislead the next one, although their labels still hold. */
     private static boolean readsSameLabelsOtherwise(Encoding old, Encoding next, Set<String> rederived) {
         return old.target().filter(label -> !rederived.contains(label.column())).isPresent()
@@ -181,7 +203,12 @@ record ChangingStatements(
 
     /** Goes on splitting the rows by the columns that have done so, and in the types that those had, if it can. */
     private Encoding keepingSides(
-            Encoding old, Encoding next, Set<String> rederived, FrozenQuery source, Consumer<String> notes) {
+            Encoding old,
+            Encoding next,
+            Set<String> rederived,
+            Set<String> doubtful,
+            FrozenQuery source,
+            Consumer<String> notes) {
         if (old.holdout().isEmpty()) {
             return next;
         }
@@ -203,6 +230,10 @@ record ChangingStatements(
             notes.accept("holdout: split anew %s, so it has rows that were trained on, and its loss may look too good"
                     .formatted(id.isPresent() ? "by other ids" : "for want of an id"));
             return next.holdingOut(Optional.of(split.firstOf(next)));
+        }
+        if (Holdout.decidingColumns(old).stream().anyMatch(doubtful::contains)) {
+            notes.accept("holdout: may be split anew, since it is not known whether %s derived as before"
+                    .formatted(id.isPresent() ? "the ids are" : "all columns are"));
         }
         return next.holdingOut(
                 Optional.of(new Holdout(split.share(), split.seed(), stays ? deciding : List.of(), split.types())));

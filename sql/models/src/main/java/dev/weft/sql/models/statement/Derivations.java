@@ -1,14 +1,12 @@
 package dev.weft.sql.models.statement;
 
+import dev.weft.sql.models.input.SourceFailures;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
-import io.trino.spi.ErrorType;
-import io.trino.spi.StandardErrorCode;
-import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,26 +24,22 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
      * The columns of both that differ in some row of the new query, by their names in any case. That takes a scan. It is not known if the
      * old TRANSFORM fails on those rows.
      *
-     * @param retyped those that differ already, since the query has other types
+     * @param retyped those that differ already, since the query has other types or formulas
      */
     Optional<Set<String>> changedBetween(ModelDefinition old, ModelDefinition next, List<String> retyped) {
         Set<String> changed = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         changed.addAll(retyped);
-        try {
-            if (!old.transform().equals(next.transform())) {
-                changed.addAll(differing(
-                        old.transform().orElse("*"),
-                        next.transform().orElse("*"),
-                        next.source().sql()));
-            }
+        if (old.transform().equals(next.transform())) {
             return Optional.of(changed);
-        } catch (TrinoException e) {
-            if (e.getErrorCode().getType() != ErrorType.USER_ERROR
-                    || e.getErrorCode().equals(StandardErrorCode.USER_CANCELED.toErrorCode())) {
-                throw e;
-            }
-            return Optional.empty();
         }
+        return SourceFailures.unlessUnreadable(queries, () -> {
+            changed.addAll(differing(
+                    old.transform().orElse("*"),
+                    next.transform().orElse("*"),
+                    next.source().sql(),
+                    next.options().encoding().id()));
+            return changed;
+        });
     }
 
     /** Whether the next query is known to give the old one's rows, with all of their columns and perhaps more. It may take a scan of each. */
@@ -56,23 +50,18 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
         if (tables.attached().isPresent()) {
             return false;
         }
-        try {
-            List<String> names =
-                    queries
+        // A refit is also the way out from tables that can no longer be read.
+        return SourceFailures.unlessUnreadable(queries, () -> {
+                    List<String> names = queries
                             .describe(SourceStatements.of(
                                     tables.running(old.source()), old.source().sql()))
                             .columns()
                             .stream()
                             .map(ColumnMetadata::getName)
                             .toList();
-            return checksum(old.source(), names).equals(checksum(next.source(), names));
-        } catch (TrinoException e) {
-            if (e.getErrorCode().equals(StandardErrorCode.USER_CANCELED.toErrorCode())) {
-                throw e;
-            }
-            // A refit is also the way out from tables that can no longer be read.
-            return false;
-        }
+                    return checksum(old.source(), names).equals(checksum(next.source(), names));
+                })
+                .orElse(false);
     }
 
     private List<List<Object>> checksum(SourceQuery query, List<String> columns) {
@@ -80,7 +69,7 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
         return queries.rows(SourceStatements.of(tables.running(query), select(sum, query.sql())));
     }
 
-    private List<String> differing(String oldList, String newList, String query) {
+    private List<String> differing(String oldList, String newList, String query, Optional<String> id) {
         List<ColumnMetadata> before = columnsOf(select(oldList, query));
         String both = select(oldList + "\n, " + newList, query);
         List<ColumnMetadata> all = columnsOf(both);
@@ -91,12 +80,18 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
         List<String> tests = new ArrayList<>();
         for (int now = before.size(); now < all.size(); now++) {
             Integer was = earlier.get(all.get(now).getName());
-            if (was != null
-                    && FittedTypes.readsAs(
-                            all.get(now).getType().getDisplayName(),
-                            all.get(was).getType().getDisplayName())) {
+            if (was == null) {
+                continue;
+            }
+            if (FittedTypes.readsAs(
+                    all.get(now).getType().getDisplayName(),
+                    all.get(was).getType().getDisplayName())) {
                 names.add(all.get(now).getName());
                 tests.add("count_if(c%d IS DISTINCT FROM c%d) > 0".formatted(was, now));
+            } else if (id.filter(all.get(now).getName()::equalsIgnoreCase).isPresent()) {
+                names.add(all.get(now).getName());
+                tests.add(
+                        "count_if(CAST(c%d AS varchar) IS DISTINCT FROM CAST(c%d AS varchar)) > 0".formatted(was, now));
             }
         }
         if (tests.isEmpty()) {
@@ -114,7 +109,7 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
                 .toList();
     }
 
-    private static String select(String list, String query) {
+    static String select(String list, String query) {
         return "SELECT %s\nFROM (\n%s\n)".formatted(list, query);
     }
 

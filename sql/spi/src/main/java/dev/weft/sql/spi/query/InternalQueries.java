@@ -19,6 +19,12 @@ public interface InternalQueries {
     /** Which of its settings the values of each column of a query depend on, in the columns' order. It does not run the query. */
     List<Set<ClientSetting>> settingsRead(InternalQuery query);
 
+    /**
+     * How each column of a query is computed from stored columns, in the columns' order, as one digest for each branch of a union.
+     * Those depend neither on the tables nor on the choice of their rows. It does not run the query.
+     */
+    List<Set<String>> formulas(InternalQuery query);
+
     /** A query's failure and its causes, outermost first, each as the type that it had on the node that threw it. */
     List<RemoteFailure> causesOf(Throwable failure);
 

@@ -21,6 +21,7 @@ import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.nodes.LiveNodes;
+import dev.weft.sql.trino.plan.FormulasOfColumns;
 import dev.weft.sql.trino.plan.SettingsOfColumns;
 import dev.weft.sql.trino.preempt.CpuLimit;
 import io.opentelemetry.api.trace.Span;
@@ -75,6 +76,7 @@ import io.trino.sql.tree.Expression;
 import io.trino.sql.tree.Query;
 import io.trino.transaction.TransactionId;
 import io.trino.transaction.TransactionManager;
+import io.trino.type.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -159,6 +161,19 @@ public final class GatewayQueries implements InternalQueries {
             PlanNode plan = unoptimizedPlan(session, parsed);
             return SettingsOfColumns.of(plan, plan.getOutputSymbols(), session.getTimeZoneKey());
         });
+    }
+
+    @Override
+    public List<Set<String>> formulas(InternalQuery query) {
+        Metadata metadata = trino.getInstance(Metadata.class);
+        var coercion = new TypeCoercion(trino.getInstance(PlannerContext.class).getTypeManager()::getType);
+        return inSession(
+                query,
+                (session, parsed) -> new FormulasOfColumns(
+                                (table, column) -> metadata.getColumnMetadata(session, table, column)
+                                        .getName(),
+                                coercion)
+                        .of(unoptimizedPlan(session, parsed)));
     }
 
     private PlanNode unoptimizedPlan(Session session, Query query) {

@@ -1,0 +1,188 @@
+package dev.weft.sql.trino.plan;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.hash.Hashing;
+import io.trino.metadata.TableHandle;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Cast;
+import io.trino.sql.ir.Coalesce;
+import io.trino.sql.ir.Constant;
+import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.FieldReference;
+import io.trino.sql.ir.Lambda;
+import io.trino.sql.ir.Let;
+import io.trino.sql.ir.Logical;
+import io.trino.sql.ir.Reference;
+import io.trino.sql.planner.OrderingScheme;
+import io.trino.sql.planner.Symbol;
+import io.trino.sql.planner.optimizations.PlanNodeSearcher;
+import io.trino.sql.planner.plan.AggregationNode;
+import io.trino.sql.planner.plan.GroupIdNode;
+import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.ProjectNode;
+import io.trino.sql.planner.plan.SetOperationNode;
+import io.trino.sql.planner.plan.TableScanNode;
+import io.trino.sql.planner.plan.UnnestNode;
+import io.trino.sql.planner.plan.WindowNode;
+import io.trino.type.TypeCoercion;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * Follows each column of a plan that has not been optimized back to the names of the stored columns that it is computed from. Which
+ * tables those are in, and which of their rows are chosen or paired, is no part of a formula.
+ */
+public final class FormulasOfColumns {
+    private static final String GENERATED = "generated";
+
+    private final SetMultimap<Symbol, String> formulas = HashMultimap.create();
+    private final BiFunction<TableHandle, ColumnHandle, String> names;
+    private final TypeCoercion coercion;
+
+    public FormulasOfColumns(BiFunction<TableHandle, ColumnHandle, String> names, TypeCoercion coercion) {
+        this.names = names;
+        this.coercion = coercion;
+    }
+
+    /** For each column, the digests of its formulas. It has several if the branches of a union differ. */
+    public List<Set<String>> of(PlanNode plan) {
+        follow(plan);
+        return plan.getOutputSymbols().stream().map(this::of).toList();
+    }
+
+    private void follow(PlanNode node) {
+        node.getSources().forEach(this::follow);
+        switch (node) {
+            case TableScanNode scan ->
+                scan.getAssignments()
+                        .forEach((column, stored) -> note(column, "stored", names.apply(scan.getTable(), stored)));
+            case ProjectNode project ->
+                project.getAssignments().forEach((column, value) -> formulas.putAll(column, of(value, 0)));
+            case SetOperationNode operation -> operation.getSymbolMapping().forEach(this::noteCopy);
+            case GroupIdNode sets -> sets.getGroupingColumns().forEach(this::noteCopy);
+            case AggregationNode groups ->
+                groups.getAggregations()
+                        .forEach((column, aggregate) -> note(
+                                column,
+                                aggregate.getResolvedFunction().name(),
+                                aggregate.isDistinct(),
+                                ofAll(aggregate.getArguments(), 0),
+                                ofColumns(aggregate.getFilter().stream()),
+                                ofOrder(aggregate.getOrderingScheme())));
+            case WindowNode window ->
+                window.getWindowFunctions()
+                        .forEach((column, function) -> note(
+                                column,
+                                function.getResolvedFunction().name(),
+                                ofAll(function.getArguments(), 0),
+                                ofColumns(window.getPartitionBy().stream()),
+                                ofOrder(window.getOrderingScheme()),
+                                ofFrame(function.getFrame())));
+            case UnnestNode unnest
+            when readsATable(unnest) ->
+                unnest.getMappings()
+                        .forEach(array -> array.getOutputs()
+                                .forEach(column -> note(
+                                        column,
+                                        "element",
+                                        array.getOutputs().indexOf(column),
+                                        sorted(of(array.getInput())))));
+            default -> {}
+        }
+    }
+
+    private static boolean readsATable(PlanNode node) {
+        return PlanNodeSearcher.searchFrom(node)
+                .whereIsInstanceOfAny(TableScanNode.class)
+                .matches();
+    }
+
+    /** Other values that a query makes up, as a table function does, count as other rows. */
+    private Set<String> of(Symbol column) {
+        return formulas.containsKey(column) ? Set.copyOf(formulas.get(column)) : Set.of(GENERATED);
+    }
+
+    /** @param depth how many lambdas enclose it, which tells their arguments apart whatever they are called */
+    private Set<String> of(Expression expression, int depth) {
+        return switch (expression) {
+            case Reference reference -> of(Symbol.from(reference));
+            case Cast cast
+            when coercion.canCoerce(cast.expression().type(), cast.type()) -> of(cast.expression(), depth);
+            // A join's USING makes one of these.
+            case Coalesce choice -> {
+                List<List<String>> operands = ofAll(choice.operands(), depth);
+                yield Set.copyOf(operands).size() == 1
+                        ? Set.copyOf(operands.getFirst())
+                        : Set.of(digest("coalesce", operands));
+            }
+            case Let let -> {
+                formulas.putAll(let.name(), of(let.value(), depth));
+                yield of(let.body(), depth);
+            }
+            case Lambda lambda -> {
+                lambda.arguments().stream()
+                        .filter(argument -> !formulas.containsKey(argument))
+                        .forEach(argument -> note(
+                                argument, "argument", depth, lambda.arguments().indexOf(argument)));
+                yield of(lambda.body(), depth + 1);
+            }
+            default -> Set.of(digest(operationOf(expression), ofAll(expression.children(), depth)));
+        };
+    }
+
+    private static Object operationOf(Expression expression) {
+        return switch (expression) {
+            case Call call -> call.function().name();
+            case Cast cast -> cast.type();
+            case Constant constant -> constant;
+            case FieldReference field -> field.field();
+            case Logical logical -> logical.operator();
+            default -> expression.getClass().getSimpleName();
+        };
+    }
+
+    private List<List<String>> ofAll(List<? extends Expression> expressions, int depth) {
+        return expressions.stream().map(value -> sorted(of(value, depth))).toList();
+    }
+
+    private List<List<String>> ofColumns(Stream<Symbol> columns) {
+        return columns.map(column -> sorted(of(column))).toList();
+    }
+
+    private List<?> ofOrder(Optional<OrderingScheme> order) {
+        return order.map(by -> List.of(ofColumns(by.orderBy().stream()), by.orderingList()))
+                .orElse(List.of());
+    }
+
+    private List<?> ofFrame(WindowNode.Frame frame) {
+        return List.of(
+                frame.getType(),
+                frame.getStartType(),
+                frame.getEndType(),
+                ofColumns(Stream.concat(frame.getStartValue().stream(), frame.getEndValue().stream())));
+    }
+
+    private void noteCopy(Symbol column, Symbol original) {
+        formulas.putAll(column, of(original));
+    }
+
+    private void note(Symbol column, Object... parts) {
+        formulas.put(column, digest(parts));
+    }
+
+    private static List<String> sorted(Collection<String> digests) {
+        return digests.stream().sorted().toList();
+    }
+
+    /** Written out, a formula could double with each step of its query. */
+    private static String digest(Object... parts) {
+        return Hashing.sha256().hashUnencodedChars(Arrays.toString(parts)).toString();
+    }
+}
