@@ -42,6 +42,7 @@ final class DerivationsTest {
     }
 
     private static ModelDefinition over(String query) {
-        return ModelDefinition.of(Map.of("label", "y"), new SourceQuery(query, "weft", "main", "ann"), Optional.empty());
+        return ModelDefinition.of(
+                Map.of("label", "y"), new SourceQuery(query, "weft", "main", "ann"), Optional.empty());
     }
 }
