@@ -13,4 +13,4 @@
 
 **Fix.** A view belongs to the user with whose rights it runs, so its replacer becomes its owner, as a model's does already. Its grants stay. To keep the old owner's rights instead would let a schema's owner borrow those of anyone who has a view there. The test fails on the code before the fix.
 
-**Cost.** The old owner needs a grant to read the view. A view that was replaced before this fix keeps its old owner, and so the hole, until it is replaced again.
+**Cost.** The old owner needs a grant to read the view. The upgrade, and a restore of an older backup, pass on each view that was replaced earlier, and log its name; `ReplacedViewsTest` tries that step by itself.

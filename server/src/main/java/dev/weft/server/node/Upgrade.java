@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.io.backup.BrokenRestore;
 import dev.weft.sql.tables.access.ProvenanceMigration;
+import dev.weft.sql.tables.access.ReplacedViews;
 import dev.weft.sql.tables.catalog.SchemaRepair;
 import dev.weft.sql.trino.internal.NamesInQueries;
 import dev.weft.training.job.records.PublishingMigration;
@@ -30,7 +31,8 @@ final class Upgrade {
             UpgradedJobs::endNext,
             Migration.toFormat(3, DefinitionMigration::defineNext),
             Migration.toFormat(4, PublishingMigration::noteNextPassedOver),
-            Migration.toFormat(4, PublishingMigration::handOnNextHeldOutRows)));
+            Migration.toFormat(4, PublishingMigration::handOnNextHeldOutRows),
+            Migration.toFormat(4, ReplacedViews::passOnNext)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
