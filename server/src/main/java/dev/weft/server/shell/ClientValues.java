@@ -3,6 +3,8 @@ package dev.weft.server.shell;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Throwables;
+import dev.weft.sql.models.matrix.MatrixType;
 import dev.weft.sql.models.matrix.MatrixValues;
 import io.airlift.slice.Slices;
 import io.trino.jdbc.Row;
@@ -19,33 +21,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /** Reduces the driver's values to nulls, booleans, numbers, strings, lists and maps. */
 final class ClientValues {
-    private static final Pattern HOLDS_TIMES = Pattern.compile("\\b(date|time|timestamp)\\b");
-
-    private record Column(boolean holdsTimes, boolean holdsMatrices) {}
-
     private final ResultSet results;
-    private final List<Column> columns = new ArrayList<>();
+    private final List<ClientType> types;
 
     ClientValues(ResultSet results) throws SQLException {
         this.results = results;
-        for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
-            String type = results.getMetaData().getColumnTypeName(column);
-            columns.add(new Column(HOLDS_TIMES.matcher(type).find(), holdsMatrices(type)));
+        this.types = ClientType.ofColumns(results.getMetaData());
+    }
+
+    /** Moves to the next row, if there is one. */
+    boolean next() throws SQLException {
+        try {
+            return results.next();
+        } catch (SQLException e) {
+            if (Throwables.getRootCause(e) instanceof IllegalArgumentException
+                    && types.stream().anyMatch(ClientType::holdsUnreadableKeys)) {
+                throw unreadableKeys();
+            }
+            throw e;
         }
     }
 
     List<Object> currentRow() throws SQLException {
-        List<Object> row = new ArrayList<>(columns.size());
-        for (Column column : columns) {
+        List<Object> row = new ArrayList<>(types.size());
+        for (ClientType type : types) {
             int number = row.size() + 1;
             // Asked for an Object, the driver gives what the server wrote. java.sql's classes would shift zones and
-            // days.
-            Object value = column.holdsTimes() ? results.getObject(number, Object.class) : results.getObject(number);
-            row.add(plain(value, column.holdsMatrices()));
+            // days, and unreadable keys would fail in their conversion.
+            Object value = type.holdsTimes() || type.holdsUnreadableKeys()
+                    ? results.getObject(number, Object.class)
+                    : results.getObject(number);
+            row.add(plain(value, type));
         }
         return row;
     }
@@ -64,48 +73,55 @@ final class ClientValues {
         };
     }
 
-    private static boolean holdsMatrices(String type) {
-        return type.contains("matrix") && !type.contains("varbinary");
+    private static SQLException unreadableKeys() {
+        return new SQLException(
+                "The driver cannot read a map whose keys are arrays, maps, rows or of the type NUMBER; convert it with map_entries");
     }
 
-    private static Object plain(Object value, boolean bytesAreMatrices) throws SQLException {
+    private static Object plain(Object value, ClientType type) throws SQLException {
         return switch (value) {
             case null -> null;
+            case String digits
+            when type.isExactNumber() && !digits.endsWith("Infinity") && !digits.equals("NaN") ->
+                new BigDecimal(digits);
             case String _, Number _, Boolean _ -> value;
-            case byte[] bytes when bytesAreMatrices -> MatrixValues.summary(Slices.wrappedBuffer(bytes));
+            case byte[] bytes
+            when type.name().equals(MatrixType.NAME) -> MatrixValues.summary(Slices.wrappedBuffer(bytes));
             case byte[] bytes -> HexFormat.of().formatHex(bytes);
-            case Array array -> plain(array.getArray(), bytesAreMatrices);
-            case Object[] elements -> plain(Arrays.asList(elements), bytesAreMatrices);
+            case Array array -> plain(array.getArray(), type);
+            case Object[] elements -> plain(Arrays.asList(elements), type);
             case List<?> elements -> {
                 List<Object> list = new ArrayList<>();
                 for (Object element : elements) {
-                    list.add(plain(element, bytesAreMatrices));
+                    list.add(plain(element, type.part(0)));
                 }
                 yield list;
             }
+            case Map<?, ?> entries when !entries.isEmpty() && type.hasUnreadableKeys() -> throw unreadableKeys();
             case Map<?, ?> entries -> {
                 Map<String, Object> map = new LinkedHashMap<>();
                 for (var entry : entries.entrySet()) {
-                    map.put(text(plain(entry.getKey(), false)), plain(entry.getValue(), bytesAreMatrices));
+                    map.put(text(plain(entry.getKey(), type.part(0))), plain(entry.getValue(), type.part(1)));
                 }
                 yield map;
             }
-            case Row row -> fields(row.getFields(), RowField::getName, RowField::getValue, bytesAreMatrices);
+            case Row row -> fields(row.getFields(), RowField::getName, RowField::getValue, type);
             case io.trino.jdbc.$internal.client.Row raw ->
-                fields(raw.getFields(), field -> field.getName(), field -> field.getValue(), bytesAreMatrices);
+                fields(raw.getFields(), field -> field.getName(), field -> field.getValue(), type);
             default -> value.toString();
         };
     }
 
     /** A field without a name of its own goes by its position. */
     private static <F> Map<String, Object> fields(
-            List<F> fields, Function<F, Optional<String>> name, Function<F, Object> value, boolean bytesAreMatrices)
+            List<F> fields, Function<F, Optional<String>> name, Function<F, Object> value, ClientType type)
             throws SQLException {
         Map<String, Object> map = new LinkedHashMap<>();
-        for (F field : fields) {
+        for (int index = 0; index < fields.size(); index++) {
+            F field = fields.get(index);
             map.put(
                     name.apply(field).filter(not(map::containsKey)).orElse("_" + map.size()),
-                    plain(value.apply(field), bytesAreMatrices));
+                    plain(value.apply(field), type.part(index)));
         }
         return map;
     }

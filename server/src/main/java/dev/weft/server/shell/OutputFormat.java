@@ -44,11 +44,11 @@ public enum OutputFormat {
         }
         var values = new ClientValues(results);
         long count = 0;
-        boolean more = results.next();
+        boolean more = values.next();
         beforeOutput.run();
         do {
             List<List<Object>> rows = new ArrayList<>();
-            for (; more && rows.size() < ALIGNED_ROWS_MAX; more = results.next()) {
+            for (; more && rows.size() < ALIGNED_ROWS_MAX; more = values.next()) {
                 rows.add(values.currentRow());
             }
             print(names, rows, count, out);

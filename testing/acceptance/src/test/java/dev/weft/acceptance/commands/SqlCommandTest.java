@@ -7,7 +7,6 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -71,11 +70,34 @@ final class SqlCommandTest {
     }
 
     @Test
-    @KnownBug(value = "json-output-quotes-a-decimal-beside-a-time", failsWith = "\"price\":\"1.50\"")
     void printsADecimalBesideADateAsANumber() {
         String query = "SELECT CAST(ROW(1.50, DATE '2026-01-01') AS ROW(price decimal(3, 2), since date)) AS r";
 
         assertThat(cluster.weft("sql", "--format=json", "-e", query).out()).contains("\"price\":1.50");
+    }
+
+    @Test
+    void andEveryOtherValueByItsOwnType() {
+        String query = """
+                SELECT ROW(DATE '2026-01-01', '1.50', ARRAY[NUMBER '1.5', NUMBER 'NaN', NULL], MAP(ARRAY[1.0], ARRAY[2.0]), X'01',
+                    to_matrix(ARRAY[ARRAY[REAL '1']])) AS r""";
+
+        assertThat(cluster.weft("sql", "--format=json", "-e", query).out()).isEqualTo("""
+                {"r":{"_0":"2026-01-01","_1":"1.50","_2":[1.5,"NaN",null],"_3":{"1.0":2.0},"_4":"01","_5":"1 x 1 [1.000]"}}
+                """);
+    }
+
+    @Test
+    void aMapWhoseKeysTheDriverCannotReadGetsAdvice() {
+        for (String key : List.of("ARRAY[1]", "ROW(1)", "NUMBER '1.5'", "NUMBER '1234'")) {
+            Command unreadable = cluster.weft("sql", "-e", "SELECT ARRAY[MAP(ARRAY[%s], ARRAY[1])]".formatted(key));
+
+            assertThat(unreadable.exitCode()).isOne();
+            assertThat(unreadable.messages()).contains("map_entries");
+        }
+        assertThat(cluster.weft("sql", "--format=json", "-e", "SELECT CAST(MAP() AS map(array(integer), integer)) AS m")
+                        .out())
+                .isEqualTo("{\"m\":{}}\n");
     }
 
     @Test
