@@ -63,3 +63,44 @@ SELECT (SELECT * FROM JSON_TABLE('{"a": 1, "A": 2}', 'lax $' COLUMNS (a bigint))
 SELECT json_value('0', 'lax $x' PASSING 1 AS "x", 2 AS "X") AS a, json_value('0', 'lax $x' PASSING 1 AS "X", 2 AS "x") AS b;
 > a | b
 > 1 | 2
+
+-- What stands before a method may be a column, a column of the result or a lambda's argument, all of one name.
+CREATE TABLE receivers AS SELECT * FROM (VALUES ('a', 'xxx', JSON '{"n": 1}', JSON '{"n": 4}'), ('bbb', 'y', JSON '{"n": 2}', JSON '{"n": 3}')) t(s, k, j, other);
+> changed: 2
+SELECT s.length() AS own, transform(ARRAY['zz'], s -> s.length())[1] AS of_argument FROM receivers GROUP BY s.length() ORDER BY 1;
+> own | of_argument
+> 1 | 2
+> 3 | 2
+SELECT k AS s, s.length() AS n FROM receivers ORDER BY s.length();
+> s | n
+> y | 3
+> xxx | 1
+SELECT k AS s FROM receivers GROUP BY k, s.length() ORDER BY s.length();
+> s
+> y
+> xxx
+SELECT other AS j, j.n.bigint() AS n FROM receivers ORDER BY j.n.bigint();
+> j | n
+> {"n":3} | 2
+> {"n":4} | 1
+SELECT DISTINCT s, s.length() AS n FROM receivers ORDER BY s.length();
+> s | n
+> a | 1
+> bbb | 3
+SELECT DISTINCT j, j.n.bigint() AS n FROM receivers ORDER BY j.n.bigint();
+> j | n
+> {"n":1} | 1
+> {"n":2} | 2
+SELECT r.j.n.bigint() AS n, count(*) AS c FROM receivers r WHERE r.j.n.bigint() > 1 GROUP BY r.j.n.bigint() ORDER BY r.j.n.bigint();
+> n | c
+> 2 | 1
+SELECT j, j.n.bigint() AS n, count(*) AS c FROM receivers GROUP BY j ORDER BY j.n.bigint() DESC;
+> j | n | c
+> {"n":2} | 2 | 1
+> {"n":1} | 1 | 1
+SELECT transform(ARRAY[k], x -> x.length())[1] AS n, (SELECT max(s.length()) FROM receivers) AS most FROM receivers GROUP BY transform(ARRAY[k], x -> x.length()) ORDER BY 1;
+> n | most
+> 1 | 3
+> 3 | 3
+SELECT (SELECT s.length()) FROM receivers GROUP BY k;
+> ERROR: line 1:16: Subquery uses 's' which must appear in GROUP BY clause

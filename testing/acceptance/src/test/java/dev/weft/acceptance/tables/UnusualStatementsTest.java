@@ -57,7 +57,6 @@ final class UnusualStatementsTest {
     }
 
     @Test
-    @KnownBug(value = "long-json-path-before-a-method-is-refused", failsWith = "Invalid function name")
     void aKeyOfJsonIsConvertedAfterATablesName() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("long_json_path")) {
             assertThat(sql.longValue("SELECT t.j.a.bigint() FROM (VALUES JSON '{\"a\": 9}') t(j)"))
@@ -66,7 +65,6 @@ final class UnusualStatementsTest {
     }
 
     @Test
-    @KnownBug(value = "method-of-an-ungrouped-column-gets-an-internal-error", failsWith = "Internal error")
     void aMethodOfAnUngroupedColumnIsRefusedAsSuch() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("ungrouped_method")) {
             assertThatThrownBy(() -> sql.run("SELECT s.length(), count(*) FROM (VALUES ('a', 1)) t(s, g) GROUP BY g"))

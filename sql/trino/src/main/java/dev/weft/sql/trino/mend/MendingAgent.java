@@ -60,6 +60,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "JsonMends",
             "JsonPathMends",
             "ListingMends",
+            "MethodCallMends",
             "MomentMends",
             "NamedQueryMends",
             "ParquetMends",

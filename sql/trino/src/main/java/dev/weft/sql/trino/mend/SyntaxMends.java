@@ -60,13 +60,15 @@ import java.util.TreeSet;
 /** Mends the comparison by which Trino computes an expression or a subquery only once if a query has it twice, and the text that it stores for a view. */
 public final class SyntaxMends {
     private static final PrivateField<Analysis> ANALYSIS = PrivateField.of(ScopeAware.class, "analysis");
+    private static final PrivateField<Scope> QUERY_SCOPE = PrivateField.of(ScopeAware.class, "queryScope");
+    private static final Object OF_A_SUBQUERY = new Object();
 
     private SyntaxMends() {}
 
     /** @return whether the two are the same, or null if their children decide that */
     @Fault(
             is =
-                    "Two subqueries that differ only in `USING`, in `WHERE` for `HAVING`, in `RECURSIVE`, in `OVER (w)` for `OVER (PARTITION BY w)` or in a row pattern are taken for one. So are `0e0` and `-0e0`, and types of rows or keys of JSON that differ in case",
+                    "Two subqueries that differ only in `USING`, in `WHERE` for `HAVING`, in `RECURSIVE`, in `OVER (w)` for `OVER (PARTITION BY w)` or in a row pattern are taken for one. So are `0e0` and `-0e0`, types of rows or keys of JSON that differ in case, and methods of two columns that have one name",
             cure = "These parts are compared too",
             test = "lookalikes")
     @Mend("sql/planner/ScopeAware.scopeAwareComparison")
@@ -78,19 +80,17 @@ public final class SyntaxMends {
         Analysis analysis = ANALYSIS.get(comparer);
         return Objects.equals(overlookedPartOf(left), overlookedPartOf(right))
                         && jsonKeysOf(left, analysis).equals(jsonKeysOf(right, analysis))
-                        && isKeyOfAnArgument(left, analysis) == isKeyOfAnArgument(right, analysis)
+                        && hiddenColumnOf(left, comparer).equals(hiddenColumnOf(right, comparer))
                 ? (Boolean) original.invoke(comparer, left, right)
                 : Boolean.FALSE;
     }
 
-    /** A lambda's argument may hide a column of the same name. */
-    private static boolean isKeyOfAnArgument(Node node, Analysis analysis) {
-        return node instanceof Expression expression
-                && analysis.getJsonSimplifiedAccessor(expression)
-                        .flatMap(accessor ->
-                                accessor.column().getScope().getRelationId().getSourceNode())
-                        .filter(LambdaExpression.class::isInstance)
-                        .isPresent();
+    /** What tells the hidden columns of equal names apart. Those of a subquery go by their names alone, as its other columns do. */
+    private static Optional<Object> hiddenColumnOf(Node node, Object comparer) {
+        return MethodCallMends.columnBehind(node, ANALYSIS.get(comparer))
+                .map(column -> column.getScope().hasOuterParent(QUERY_SCOPE.get(comparer))
+                        ? OF_A_SUBQUERY
+                        : column.getFieldId());
     }
 
     /** The keys that an expression such as {@code j.a.b} looks up. They are written as names, but their case counts. A wildcard is empty. */
@@ -124,18 +124,21 @@ public final class SyntaxMends {
 
     @Fault(
             is =
-                    "`j.key.bigint()` passes for a function without arguments, so nothing checks that `j` is among the keys of `GROUP BY`",
+                    "`j.key.bigint()` and `s.length()` pass for functions without arguments, so nothing checks that their columns are among the keys of `GROUP BY`",
             cure = "It is checked",
             test = "lookalikes")
     @Mend("sql/analyzer/AggregationAnalyzer$Visitor.visitFunctionCall")
     public static Boolean isTheSameThroughoutAGroup(
             MethodHandle original, Object visitor, FunctionCall call, Void context) throws Throwable {
         Object groups = PrivateField.read(visitor, "this$0");
-        Optional<FieldId> json = PrivateField.<Analysis>read(groups, "analysis")
-                .getJsonSimplifiedAccessor(call)
+        Analysis analysis = PrivateField.read(groups, "analysis");
+        Optional<FieldId> json = analysis.getJsonSimplifiedAccessor(call)
                 .map(accessor -> accessor.column().getFieldId());
         if (json.isEmpty()) {
-            return (Boolean) original.invoke(visitor, call, context);
+            return (Boolean) original.invoke(visitor, call, context)
+                    && MethodCallMends.receiverOf(call, analysis)
+                            .map(receiver -> (Boolean) ((AstVisitor<?, ?>) visitor).process(receiver))
+                            .orElse(true);
         }
         return !json.get()
                         .getRelationId()
