@@ -71,6 +71,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "StageMends",
             "SyntaxMends",
             "TextMends",
+            "TransactionMends",
             "ValuesMends",
             "VarianceMends",
             "ViewMends",
