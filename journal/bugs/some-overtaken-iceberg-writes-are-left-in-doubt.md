@@ -1,16 +1,19 @@
-# An Iceberg write that a change of format or type overtakes can report an unknown outcome
+# An Iceberg write that a change of format, type or history overtook reported an unknown outcome
 
 - **Area:** files
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent test of attached catalogs
 - **Reproduction:** none
-- **Test:** `OvertakenPlansTest.anOvertakenDeletionOfAPartitionIsNotLeftInDoubt`, which is expected to fail, and `OvertakenPlansTest.anUpdateThatANewFormatOvertakesSaysThatItChangedNothing`
+- **Test:** `OvertakenPlansTest.anOvertakenDeletionOfAPartitionIsNotLeftInDoubt`, `OvertakenPlansTest.aWriteThatMeetsTheSameColumnsButOtherFilesSaysThatItChangedNothing`, `OvertakenPlansTest.anUpdateThatANewFormatOvertakesSaysThatItChangedNothing`
 
-**How it showed.** An `UPDATE` beside a change to format 3 ended with `OUTCOME_UNKNOWN`. So did a `DELETE` of a partition beside a widening of its column, a replacement, or a new table of that name in a service. None had changed anything.
+**How it showed.** An `UPDATE` beside a change to format 3 ended with `OUTCOME_UNKNOWN`. So did a `DELETE` of a partition beside a widening of its column, a replacement, or a new table of that name in a service. An independent test of clients added a `DELETE`, `UPDATE` or `MERGE` beside a rollback or an expiry. None had changed anything.
 
-**Cause.** Each is an internal error within the commit, which counts as a doubt. The exceptions were not traced.
+**Cause.** Each is an internal error within the commit, which counts as a doubt. A deletion keeps the partitionings that it began with, and meets a null for a manifest of a newer one. So a mere change of partitioning did it too.
 
-**What was tried.** `OvertakenWrites` reports a conflict if a change cannot be applied to a table that has another schema, format or identity. That mends the `UPDATE`, and the new table in a service. A `DELETE` of a partition whose column has changed still meets an internal error, in a place that was not traced.
+**Fix.** `OvertakenWrites` reports a conflict if a change cannot be applied to a table that has another schema, format, identity, partitioning or snapshot. It covers only steps that commit nothing, and a request without an answer still leaves a doubt.
+Our first version compared only the first three, and missed the null.
 
-**Until it is fixed.** Send `SETTLE WRITES` and look, as the error says.
+**Cost.** A fault of the library's own in such a step passes for a conflict if the table has changed meanwhile. It shows as itself when the statement runs again.
+
+**Second look.** None yet.

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** An Iceberg table is altered after a write to it was analysed, and before that write begins. */
@@ -62,7 +62,6 @@ final class OvertakenPlansTest {
     }
 
     @Test
-    @KnownBug(value = "some-overtaken-iceberg-writes-are-left-in-doubt", failsWith = "may or may not")
     void anOvertakenDeletionOfAPartitionIsNotLeftInDoubt() {
         List<String> changes = List.of(
                 "ALTER TABLE # ALTER COLUMN a SET DATA TYPE bigint",
@@ -80,6 +79,29 @@ final class OvertakenPlansTest {
             }
             assertThat(lake.sql().column("SELECT b FROM " + table)).hasSize(failure == null ? 0 : 1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            spec     @ DELETE FROM # WHERE a = 1      @ ALTER TABLE # SET PROPERTIES partitioning = ARRAY['b']; INSERT INTO # VALUES (2, 8) @ [5, 6, 7, 8]
+            deletion @ DELETE FROM # WHERE b = 5      @ ALTER TABLE # EXECUTE rollback_to_snapshot(FIRST)                                   @ [5, 6]
+            update   @ UPDATE # SET b = 0 WHERE b = 5 @ ALTER TABLE # EXECUTE rollback_to_snapshot(FIRST)                                   @ [5, 6]
+            """)
+    void aWriteThatMeetsTheSameColumnsButOtherFilesSaysThatItChangedNothing(
+            String name, String write, String changes, String left) {
+        String table = "served.main.planned_files_" + name;
+        lake.on(
+                table,
+                "CREATE TABLE # WITH (partitioning = ARRAY['a']) AS SELECT * FROM (VALUES (1, 5), (1, 6)) t(a, b)",
+                "INSERT INTO # VALUES (2, 7)");
+        overtakeAt(
+                2,
+                table,
+                changes.replace("FIRST", lake.snapshots(table).getFirst().toString()));
+
+        assertThatThrownBy(() -> lake.on(table, write)).hasMessageContaining("Nothing was changed");
+        assertThat(lake.sql().column("SELECT b FROM %s ORDER BY b".formatted(table)))
+                .hasToString(left);
     }
 
     private AtomicInteger overtakeAt(int look, String table, String changes) {

@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.exceptions.ValidationException;
@@ -68,15 +67,13 @@ public final class CountMends {
         Deletion deletion = COMMITTING.get();
         IcebergTableHandle scan = deletion.scan();
         var table = (TableOperations) PrivateFields.read(change, original.type().parameterType(0), "ops");
-        return OvertakenWrites.prepare(
-                SchemaParser.fromJson(scan.getTableSchemaJson()), scan.getFormatVersion(), table::current, () -> {
-                    Object snapshot = original.invoke(change);
-                    deletion.rows()
-                            .set(rowsOf(scan, new BaseTable(table, scan.getTableName()))
-                                    .orElseThrow(
-                                            () -> new ValidationException("Found new deletions from those files")));
-                    return snapshot;
-                });
+        return OvertakenWrites.prepare(OvertakenWrites.Basis.of(scan), table::current, () -> {
+            Object snapshot = original.invoke(change);
+            deletion.rows()
+                    .set(rowsOf(scan, new BaseTable(table, scan.getTableName()))
+                            .orElseThrow(() -> new ValidationException("Found new deletions from those files")));
+            return snapshot;
+        });
     }
 
     /** Empty if one of the files has lost rows by a file of deletions that is not about it alone. */

@@ -1,9 +1,14 @@
 package dev.weft.sql.lake.iceberg;
 
+import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.ValidationException;
 
@@ -11,17 +16,49 @@ import org.apache.iceberg.exceptions.ValidationException;
 final class OvertakenWrites {
     private OvertakenWrites() {}
 
-    /** Runs a step that commits nothing, of a change that was made for this schema and format. */
-    static Object prepare(
-            Schema schema, int format, Supplier<TableMetadata> latest, ScopedValue.CallableOp<Object, Throwable> step)
+    /** The version of a table that a change was made for. */
+    record Basis(Schema schema, int format, Set<Integer> partitionings, OptionalLong snapshot) {
+        static Basis of(TableMetadata table) {
+            Snapshot current = table.currentSnapshot();
+            return new Basis(
+                    table.schema(),
+                    table.formatVersion(),
+                    table.specsById().keySet(),
+                    current == null ? OptionalLong.empty() : OptionalLong.of(current.snapshotId()));
+        }
+
+        static Basis of(IcebergTableHandle scan) {
+            return new Basis(
+                    SchemaParser.fromJson(scan.getTableSchemaJson()),
+                    scan.getFormatVersion(),
+                    scan.getPartitionSpecJsons().keySet(),
+                    scan.getSnapshotId());
+        }
+
+        private boolean hasShapeOf(Basis other) {
+            return format == other.format && schema.sameSchema(other.schema);
+        }
+
+        private boolean hasFilesOf(Basis other) {
+            return partitionings.equals(other.partitionings) && snapshot.equals(other.snapshot);
+        }
+    }
+
+    /** Runs a step that commits nothing. */
+    static Object prepare(Basis basis, Supplier<TableMetadata> latest, ScopedValue.CallableOp<Object, Throwable> step)
             throws Throwable {
         try {
             return step.call();
-        } catch (IllegalArgumentException | IllegalStateException | ClassCastException | ValidationException e) {
-            TableMetadata now = latest.get();
+        } catch (IllegalArgumentException
+                | IllegalStateException
+                | ClassCastException
+                | NullPointerException
+                | ValidationException e) {
+            Basis now = Basis.of(latest.get());
             // The client of a service keeps the table that it knows when it finds another of that name.
             boolean isAnother = String.valueOf(e.getMessage()).startsWith("Table UUID does not match");
-            if (!isAnother && now.formatVersion() == format && now.schema().sameSchema(schema)) {
+            // What Iceberg's own validation says of other writers' files is worth passing on.
+            if (!isAnother && now.hasShapeOf(basis) && (now.hasFilesOf(basis) || e instanceof ValidationException)) {
                 throw e;
             }
             throw new TrinoException(

@@ -211,7 +211,7 @@ public final class SchemaMends {
         TableMetadata before = write.startMetadata();
         try {
             OvertakenWrites.prepare(
-                    before.schema(), before.formatVersion(), write::startMetadata, () -> original.invoke(write, table));
+                    OvertakenWrites.Basis.of(before), write::startMetadata, () -> original.invoke(write, table));
         } finally {
             // The newer table is known only now, and a misfit explains any other failure.
             checkFits(
