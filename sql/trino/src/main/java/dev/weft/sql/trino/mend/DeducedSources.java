@@ -22,6 +22,7 @@ import io.trino.sql.tree.SampledRelation;
 import io.trino.sql.tree.SelectItem;
 import io.trino.sql.tree.SetOperation;
 import io.trino.sql.tree.Table;
+import io.trino.sql.tree.TableFunctionInvocation;
 import io.trino.sql.tree.TableSubquery;
 import io.trino.sql.tree.WithQuery;
 import io.trino.sql.util.AstUtils;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -56,6 +58,7 @@ final class DeducedSources implements ViewSources {
 
     private final Set<String> knownAsNew = new HashSet<>();
     private final IdentityHashMap<Node, Way> reached = new IdentityHashMap<>();
+    private final Set<Node> reachedByAlias = Sets.newIdentityHashSet();
     private final Set<WithQuery> followed = Sets.newIdentityHashSet();
     private final IdentityHashMap<WithQuery, Map<String, WithQuery>> visibleIn = new IdentityHashMap<>();
 
@@ -87,8 +90,13 @@ final class DeducedSources implements ViewSources {
                         }));
                 follow(query.getQueryBody(), way.seeing(named));
             }
-            case QuerySpecification select ->
+            case QuerySpecification select -> {
+                starsOf(select)
+                        .forEach(star -> under(star, select)
+                                .flatMap(from -> functionCalledBy(star, from).stream())
+                                .forEach(reachedByAlias::add));
                 underStars(select).forEach(from -> follow(from, way.at(placesOfStar(select, way.places()))));
+            }
             case SetOperation operation
             when operation.getCorresponding().isEmpty() -> {
                 follow(operation.getRelations().getFirst(), way);
@@ -140,6 +148,15 @@ final class DeducedSources implements ViewSources {
                         star.getTarget().map(target -> calledSo(target, from)).orElseGet(() -> Stream.of(from)));
     }
 
+    /** The function whose alias a star such as {@code p.*} names. That covers its own columns, and not those that it passes on. */
+    static Optional<Relation> functionCalledBy(AllColumns star, Relation under) {
+        return star.getTarget().isPresent()
+                        && under instanceof AliasedRelation aliased
+                        && aliased.getRelation() instanceof TableFunctionInvocation function
+                ? Optional.of(function)
+                : Optional.empty();
+    }
+
     private static Stream<Relation> calledSo(Expression target, Relation from) {
         QualifiedName name = switch (target) {
             case Identifier plain -> QualifiedName.of(List.of(plain));
@@ -183,6 +200,11 @@ final class DeducedSources implements ViewSources {
         return select.getSelect().isDistinct()
                 || select.getGroupBy().isPresent()
                 || select.getOrderBy().filter(DeducedSources::hasNumber).isPresent();
+    }
+
+    @Override
+    public boolean knowsPassedColumns(Node function) {
+        return !reachedByAlias.contains(function);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.metadata.ViewColumn;
 import io.trino.metadata.ViewDefinition;
+import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.Field;
 import io.trino.sql.analyzer.RelationType;
 import io.trino.sql.analyzer.Scope;
@@ -14,10 +15,12 @@ import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.Query;
 import io.trino.sql.tree.Table;
+import io.trino.sql.tree.TableFunctionInvocation;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A view's text keeps its stars, though tables gain columns, and so do the system's tables and functions with each release. So a view's
@@ -138,7 +141,7 @@ public final class ViewMends {
     public static Object hideNewColumns(
             MethodHandle original, Object analyzer, Node node, Object outer, RelationType columns) throws Throwable {
         boolean isSource = SOURCES.isBound() && ViewSources.nameOf(node).isPresent();
-        return original.invoke(analyzer, node, outer, isSource ? asItWas(node, columns) : columns);
+        return original.invoke(analyzer, node, outer, isSource ? asItWas(analyzer, node, columns) : columns);
     }
 
     @Fault(
@@ -156,17 +159,30 @@ public final class ViewMends {
         return original.invoke(scope, expression, name, local);
     }
 
-    private static RelationType asItWas(Node source, RelationType columns) {
+    private static RelationType asItWas(Object analyzer, Node source, RelationType columns) {
+        List<Field> all = List.copyOf(columns.getAllFields());
+        int judged = all.size();
+        if (source instanceof TableFunctionInvocation call && !SOURCES.get().knowsPassedColumns(call)) {
+            Analysis analysis = PrivateField.read(PrivateField.read(analyzer, "this$0"), "analysis");
+            judged = analysis.getTableFunctionAnalysis(call).getProperColumnsCount();
+        }
         Set<String> former = Set.copyOf(SOURCES.get()
                 .formerColumns(
                         source,
-                        columns.getVisibleFields().stream()
+                        all.stream()
+                                .limit(judged)
+                                .filter(field -> !field.isHidden())
                                 .map(ViewMends::nameOf)
                                 .toList()));
         return former.isEmpty()
                 ? columns
-                : new RelationType(columns.getAllFields().stream()
-                        .map(field -> field.isHidden() || former.contains(nameOf(field)) ? field : hide(source, field))
+                : new RelationType(Stream.concat(
+                                all.stream()
+                                        .limit(judged)
+                                        .map(field -> field.isHidden() || former.contains(nameOf(field))
+                                                ? field
+                                                : hide(source, field)),
+                                all.stream().skip(judged))
                         .toList());
     }
 

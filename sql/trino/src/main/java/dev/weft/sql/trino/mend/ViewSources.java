@@ -12,6 +12,11 @@ interface ViewSources {
     /** Those of a source's present columns that it had then. In doubt those are all. */
     List<String> formerColumns(Node source, List<String> present);
 
+    /** Whether {@link #formerColumns} can also judge the columns that a table function passes on from its input. */
+    default boolean knowsPassedColumns(Node function) {
+        return true;
+    }
+
     /** Fails if a name that a relation of the query lacks is known to have meant one of its columns. */
     default void refuseIfLost(Node relation, QualifiedName name) {}
 

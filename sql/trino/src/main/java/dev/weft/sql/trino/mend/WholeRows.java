@@ -33,7 +33,9 @@ final class WholeRows {
             boolean all = taken.contains(select) || DeducedSources.compares(select);
             DeducedSources.starsOf(select)
                     .filter(star -> all || !star.getAliases().isEmpty())
-                    .flatMap(star -> DeducedSources.under(star, select))
+                    .flatMap(star -> DeducedSources.under(star, select)
+                            .filter(from ->
+                                    DeducedSources.functionCalledBy(star, from).isEmpty()))
                     .forEach(taken::add);
         }
         boolean takesParts = takesParts(node, taken.contains(node));
@@ -41,13 +43,16 @@ final class WholeRows {
         parent.getChildren().forEach(part -> visit(part, takesParts));
     }
 
-    /** A use of a named query is a source of its own, and so is a function's result. */
+    /** A use of a named query is a source of its own, and so is a function's result, whose alias covers only columns that keep their places. */
     private static boolean takesParts(Node node, boolean isTaken) {
         return switch (node) {
             case QuerySpecification _, ExistsPredicate _, TableFunctionInvocation _ -> false;
             case SetOperation _, SubqueryExpression _ -> true;
             case WithQuery named -> named.getColumnNames().isPresent();
-            case AliasedRelation aliased -> isTaken || aliased.getColumnNames() != null;
+            case AliasedRelation aliased ->
+                isTaken
+                        || (aliased.getColumnNames() != null
+                                && !(aliased.getRelation() instanceof TableFunctionInvocation));
             case Query query ->
                 isTaken || query.getOrderBy().filter(DeducedSources::hasNumber).isPresent();
             case PatternRecognitionRelation match -> isTaken && keepsColumns(match);

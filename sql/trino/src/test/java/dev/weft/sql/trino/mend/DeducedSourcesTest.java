@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.Query;
+import io.trino.sql.tree.TableFunctionInvocation;
 import io.trino.sql.util.AstUtils;
 import java.util.List;
 import java.util.Map;
@@ -47,5 +48,22 @@ final class DeducedSourcesTest {
                                 .map(present -> String.join("", sources.formerColumns(node, present)))
                                 .stream()))
                 .containsExactly(expected.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT * FROM TABLE(f(TABLE(l))) p                  | true
+            SELECT p.* FROM TABLE(f(TABLE(l))) p WHERE k = 1    | false
+            SELECT r.*, p.* FROM r, TABLE(f(TABLE(l))) p        | false
+            SELECT s.* FROM (SELECT * FROM TABLE(f(TABLE(l)))) s | true
+            """)
+    void aFunctionsAliasTellsNothingOfTheColumnsThatItPassesOn(String text, boolean expected) {
+        var query = (Query) new SqlParser().createStatement(text);
+        var sources = new DeducedSources(query, List.of("x", "y"));
+
+        assertThat(AstUtils.preOrder(query)
+                        .filter(TableFunctionInvocation.class::isInstance)
+                        .map(sources::knowsPassedColumns))
+                .containsExactly(expected);
     }
 }
