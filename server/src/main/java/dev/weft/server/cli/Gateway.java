@@ -145,14 +145,27 @@ public record Gateway(
     /** Whether the failure is a lost connection, in which case the statement may or may not have taken effect. */
     public static boolean isLostConnection(SQLException failure) {
         return !String.valueOf(failure.getMessage()).startsWith("Query failed")
-                && Throwables.getRootCause(failure) instanceof IOException;
+                && (Throwables.getRootCause(failure) instanceof IOException || isForgotten(failure));
+    }
+
+    /** Whether the driver got no further reply to a statement that had been taken up. After a break, a busy gateway may no longer know it. */
+    private static boolean isForgotten(SQLException failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> String.valueOf(cause.getMessage()).startsWith("Error fetching next"));
+    }
+
+    /** In what way a connection was lost. */
+    static String lossOf(SQLException failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        return cause instanceof IOException
+                ? CommandException.describe(cause)
+                : "it no longer answers for this statement";
     }
 
     /** The server's own words, without the driver's wrapping. */
     public static String describe(SQLException failure) {
         return isLostConnection(failure)
-                ? "lost the connection to the gateway ("
-                        + Throwables.getRootCause(failure).getMessage() + ")"
+                ? "lost the connection to the gateway (" + lossOf(failure) + ")"
                 : String.valueOf(failure.getMessage()).replaceFirst("^Query failed \\(#\\w+\\): ", "");
     }
 }

@@ -77,7 +77,7 @@ public final class GatewayWatchdog implements AutoCloseable {
         } catch (CompletionException e) {
             Throwable failure = e.getCause();
             if (failure instanceof SQLException sql && Gateway.isLostConnection(sql)) {
-                throw GatewayLost.midway(CommandException.describe(Throwables.getRootCause(sql)), sql);
+                throw GatewayLost.midway(Gateway.lossOf(sql), sql);
             }
             Throwables.throwIfInstanceOf(failure, IOException.class);
             Throwables.throwIfInstanceOf(failure, SQLException.class);
