@@ -11,6 +11,7 @@
 
 **Cause.** Its categories are whole texts, and the cast [now cuts them](time-was-stored-beyond-its-text-type.md).
 
-**Fix.** For a version that was trained before format 4, scoring takes the length off those casts in its `TRANSFORM`. Cutting the stored categories instead would merge some, and miss texts that are joined to others or embedded.
+**Fix.** For a version that was trained before format 4, scoring computes its `TRANSFORM` with those casts unmended. Cutting the stored categories instead would merge some, and miss texts that are joined to others or embedded.
+The first fix rewrote the casts in the expression, and [missed three kinds](stored-transform-with-nested-casts-predicted-a-constant.md).
 
-**Cost.** A new job gets the cut texts, which the model knows only after a `REFIT`. So does scoring, if the cast is in its input query, or is of a whole array or map.
+**Cost.** A new job would get the cut texts, so it is refused until a `REFIT`. Scoring gets them too, if the cast is in its input query.

@@ -134,4 +134,4 @@ SELECT to_hex(checksum((id, day, months))) AS checksum FROM days;
 > A64E4B13D71C36FF
 SELECT to_hex(checksum((id, prediction, probabilities))) AS scores FROM TABLE(predict(model => 'daily', input => TABLE(kinds), version => 10));
 > scores
-> B5ED844E06214C7C
+> E25D495EDFBEDBDB

@@ -62,6 +62,8 @@ DROP TABLE mistake;
 -- This release stored these texts whole, though their type is shorter.
 CREATE TABLE days WITH (bucketed_by = ARRAY['day'], bucket_count = 4) AS SELECT id, CAST(moment AS varchar(10)) AS day, ARRAY[CAST(moment AS varchar(7))] AS months FROM kinds;
 CREATE MODEL daily WITH (label = 'label', hidden = ARRAY[8], batch_size = 32)
-TRANSFORM (CAST(date_trunc('day', moment) AS varchar(10)) AS day, 'at ' || CAST(date_trunc('week', moment) AS varchar(7)) AS week, label)
+TRANSFORM (CAST(date_trunc('day', moment) AS varchar(10)) AS day, 'at ' || CAST(date_trunc('week', moment) AS varchar(7)) AS week,
+  CAST(CAST(date_trunc('month', moment) AS varchar(7)) AS varchar(12)) AS month, CAST(ARRAY[date_trunc('week', moment)] AS array(varchar(7))) AS weeks,
+  CAST(CAST(CAST(CAST(day(moment) % 4 AS varchar) || '  x' AS char(8)) AS char(3)) AS varchar) AS code, label)
 AS SELECT moment, label FROM kinds;
 TRAIN MODEL daily TO VERSION 10;

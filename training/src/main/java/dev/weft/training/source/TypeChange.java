@@ -1,15 +1,25 @@
 package dev.weft.training.source;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * New types among a query's columns, under which the same rows give a model other values.
+ * New types among a query's columns, or new casts after an upgrade, under which the same rows give a model other values.
  *
  * @param cause names those columns and their types
  * @param altered the model's columns that get other values
  * @param movesRows whether one of them decides the sides of a holdout
  */
 public record TypeChange(String cause, List<String> altered, boolean movesRows) {
+    public TypeChange and(TypeChange other) {
+        return new TypeChange(
+                cause + ", " + other.cause,
+                Stream.concat(altered.stream(), other.altered.stream())
+                        .distinct()
+                        .toList(),
+                movesRows || other.movesRows);
+    }
+
     /** @param hasId whether the model has one, and so keeps its sides through a refit too */
     public String refusal(boolean hasId) {
         return "Column %s, which alters '%s'%s; give it its old values and type again, or %s"

@@ -103,9 +103,17 @@ final class UpgradeTest {
         cluster.weft("import", "daily_imported", file).orThrow();
         assertThat(sql.value(scores.formatted("daily_imported"))).isEqualTo(before);
 
+        assertThatThrownBy(() -> sql.execute("TRAIN MODEL daily TO VERSION 20"))
+                .hasMessageContainingAll("since the upgrade", "REFIT");
         assertThat(sql.rows("ALTER MODEL daily REFIT").toString())
-                .contains("day: starts afresh", "week: starts afresh");
+                .contains(
+                        "day: starts afresh",
+                        "week: starts afresh",
+                        "month: starts afresh",
+                        "weeks: starts afresh",
+                        "code: starts afresh");
         assertThat(sql.value(scores.formatted("daily"))).isEqualTo(before);
+        sql.execute("TRAIN MODEL daily TO VERSION 20");
     }
 
     private static boolean isBeforeFormat3(String release) {

@@ -10,6 +10,7 @@ import dev.weft.sql.models.input.exact.TwinFunctions;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
@@ -78,6 +79,11 @@ public final class FeedExtension implements Extension {
                         TwinFunctions.Identity.class);
             }
         });
+    }
+
+    @Override
+    public void nodeStarted(RowExpressions expressions) {
+        database.connect(expressions);
     }
 
     @Override

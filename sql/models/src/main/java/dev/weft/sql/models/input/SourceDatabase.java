@@ -1,7 +1,10 @@
 package dev.weft.sql.models.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Holdout;
@@ -18,6 +21,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What training asks of the SQL engine, which is to read its models' sources. */
 final class SourceDatabase implements SourceEngine {
@@ -26,6 +30,7 @@ final class SourceDatabase implements SourceEngine {
     private final SourceScans scans;
     private final SourceVocabulary vocabulary;
     private final InstantSource catalogTime;
+    private volatile @Nullable RowExpressions expressions;
 
     /** @param catalogTime a source's {@code now()}, which must not depend on the gateway that happens to start a job */
     SourceDatabase(Store store, InstantSource catalogTime) {
@@ -38,6 +43,10 @@ final class SourceDatabase implements SourceEngine {
 
     void connect(InternalQueries engine) {
         queries.connect(engine);
+    }
+
+    void connect(RowExpressions compiler) {
+        expressions = compiler;
     }
 
     InternalQueries queries() {
@@ -64,7 +73,7 @@ final class SourceDatabase implements SourceEngine {
         boolean splitsById = model.options().holdout().isPresent()
                 && model.options().encoding().id().isPresent();
         return splitsById || model.definition().transform().isPresent()
-                ? new TypeChanges(queries, last, model.encoding(store), today).find()
+                ? new TypeChanges(queries, requireNonNull(expressions), last, model.encoding(store), today).find()
                 : Optional.empty();
     }
 

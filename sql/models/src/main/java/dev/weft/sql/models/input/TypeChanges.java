@@ -4,6 +4,7 @@ import static dev.weft.sql.models.input.SourceStatements.quoted;
 
 import com.google.common.collect.Streams;
 import dev.weft.sql.models.input.cells.SideFunctions;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.store.LostFileException;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.FittedTypes;
@@ -15,6 +16,8 @@ import dev.weft.training.input.SuspectFailure;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
+import io.trino.spi.connector.ColumnMetadata;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +41,7 @@ final class TypeChanges {
     private static final int GROUPS_OF_PARTS = 16_381;
 
     private final SourceQueries queries;
+    private final RowExpressions expressions;
     private final TrainingRecipe last;
     private final Encoding encoding;
     private final FrozenQuery today;
@@ -45,8 +49,14 @@ final class TypeChanges {
     private final List<String> deciding;
 
     /** @param today the model's own query, without its TRANSFORM */
-    TypeChanges(SourceQueries queries, TrainingRecipe last, Encoding encoding, FrozenQuery today) {
+    TypeChanges(
+            SourceQueries queries,
+            RowExpressions expressions,
+            TrainingRecipe last,
+            Encoding encoding,
+            FrozenQuery today) {
         this.queries = queries;
+        this.expressions = expressions;
         this.last = last;
         this.encoding = encoding;
         this.today = today;
@@ -57,7 +67,38 @@ final class TypeChanges {
     Optional<TypeChange> find() {
         FrozenQuery before = last.source()
                 .running(last.model().definition().source().runAs(today.query().user()));
-        List<Column> columns = paired(knownTypesOf(before), queries.columns(today));
+        Map<String, String> oldTypes = knownTypesOf(before);
+        List<SourceColumn> columns = queries.columns(today);
+        return Stream.concat(
+                        ofColumns(before, paired(oldTypes, columns)).stream(),
+                        ofUpgrade(oldTypes.isEmpty() ? SourceQueries.types(columns) : oldTypes).stream())
+                .reduce(TypeChange::and);
+    }
+
+    /** A version from before format 4 was trained on texts that some casts no longer give. */
+    private Optional<TypeChange> ofUpgrade(Map<String, String> types) {
+        if (transform.isEmpty() || !last.source().predatesFormat4()) {
+            return Optional.empty();
+        }
+        List<String> altered = expressions
+                .compile(
+                        transform.get(),
+                        encoding.columns(),
+                        types.entrySet().stream()
+                                .map(column -> new ColumnMetadata(
+                                        column.getKey(), queries.engine().type(column.getValue())))
+                                .toList(),
+                        SourceStatements.settings(last.model().definition().source(), Instant.now()))
+                .withChangedCasts();
+        return altered.stream()
+                .findFirst()
+                .map(name -> new TypeChange(
+                        "'%s' is cast to a short text, which is cut since the upgrade".formatted(name),
+                        altered,
+                        false));
+    }
+
+    private Optional<TypeChange> ofColumns(FrozenQuery before, List<Column> columns) {
         // Without a TRANSFORM, Retyping gives every value its old hash, unless that was of a text's spelling.
         List<Column> changed = columns.stream()
                 .filter(column -> transform.isPresent() ? column.hasChanged() : column.wasSpelled() && decides(column))

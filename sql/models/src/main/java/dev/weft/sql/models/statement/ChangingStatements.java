@@ -195,10 +195,7 @@ record ChangingStatements(
                 && model.options().encoding().id().isPresent()) {
             throw ModelException.invalid("%s", change.get().refusal(true));
         }
-        return Stream.concat(
-                        change.map(TypeChange::altered).orElse(List.of()).stream(),
-                        sources.rederivedByUpgrade(last).stream())
-                .toList();
+        return change.map(TypeChange::altered).orElse(List.of());
     }
 
     /** Goes on splitting the rows by the columns that have done so, and in the types that those had, if it can. */

@@ -96,22 +96,6 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
                 .getFirst();
     }
 
-    /** The columns that a recipe's TRANSFORM derives otherwise in this release than in the one that trained it. */
-    List<String> rederivedByUpgrade(TrainingRecipe recipe) {
-        ModelDefinition definition = recipe.model().definition();
-        if (definition.transform().isEmpty() || !recipe.source().predatesFormat4()) {
-            return List.of();
-        }
-        return engine.expressions()
-                .asBeforeFormat4()
-                .compile(
-                        definition.transform().get(),
-                        recipe.model().encoding(store).columns(),
-                        engine.columnsOf(recipe),
-                        SourceStatements.settings(definition.source(), Instant.now()))
-                .withWholeTimes();
-    }
-
     /** The SQL type of each column that scoring takes from its input. */
     private Map<String, String> columnsReadBy(TrainingRecipe recipe) {
         Encoding encoding = recipe.model().encoding(store);

@@ -16,15 +16,15 @@ public interface RowExpressions {
      */
     Projection compile(String selectList, List<String> wanted, List<ColumnMetadata> input, QuerySettings settings);
 
-    /** Computes as releases before format 4 did, whose cast of a timestamp, or of a time with a zone, to {@code VARCHAR(n)} ignored n, and whose {@code date_diff} saw only milliseconds. */
+    /** Computes as releases before format 4 did, whose casts to short texts neither cut a time nor trimmed a {@code CHAR}, and whose {@code date_diff} saw only milliseconds. */
     RowExpressions asBeforeFormat4();
 
     /**
      * @param types of the wanted columns
      * @param columnsRead the positions in the input of the columns that they use, in ascending order
-     * @param withWholeTimes those of them in which a cast of a time ignores its length
+     * @param withChangedCasts those of the wanted columns that have a cast whose result format 4 has changed
      * @param function from a page of all of the input's columns to one of the wanted columns, for one thread
      */
     record Projection(
-            List<Type> types, List<Integer> columnsRead, List<String> withWholeTimes, UnaryOperator<Page> function) {}
+            List<Type> types, List<Integer> columnsRead, List<String> withChangedCasts, UnaryOperator<Page> function) {}
 }

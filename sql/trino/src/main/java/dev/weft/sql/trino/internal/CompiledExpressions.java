@@ -43,8 +43,12 @@ import io.trino.sql.analyzer.RelationType;
 import io.trino.sql.analyzer.Scope;
 import io.trino.sql.gen.PageFunctionCompiler;
 import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
+import io.trino.sql.ir.ExpressionRewriter;
+import io.trino.sql.ir.ExpressionTreeRewriter;
+import io.trino.sql.ir.IrUtils;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.BuiltinFunctionCallBuilder;
 import io.trino.sql.planner.LogicalPlanner;
@@ -54,21 +58,18 @@ import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.TranslationMap;
 import io.trino.sql.planner.iterative.rule.LambdaCaptureDesugaringRewriter;
 import io.trino.sql.tree.AllColumns;
-import io.trino.sql.tree.Cast;
-import io.trino.sql.tree.ExpressionRewriter;
-import io.trino.sql.tree.ExpressionTreeRewriter;
 import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Query;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.SelectItem;
 import io.trino.sql.tree.SingleColumn;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Takes expressions through the same steps as Trino does those of a query, but without a query, and so also on a worker. */
 public final class CompiledExpressions implements RowExpressions {
@@ -119,10 +120,8 @@ public final class CompiledExpressions implements RowExpressions {
             throw new TrinoException(
                     NOT_SUPPORTED, "A star may stand only for the query's columns; name each field of a row");
         }
-        List<String> withWholeTimes = new ArrayList<>();
         List<Expression> expressions = wanted.stream()
-                .map(name -> translate(
-                        find(name, items), scope, symbols, allocator, session, () -> withWholeTimes.add(name)))
+                .map(name -> translate(find(name, items), scope, symbols, allocator, session))
                 .toList();
 
         Map<Symbol, Integer> layout = Maps.toMap(symbols, symbols::indexOf);
@@ -137,8 +136,13 @@ public final class CompiledExpressions implements RowExpressions {
                         .map(layout::get)
                         .sorted()
                         .toList(),
-                List.copyOf(withWholeTimes),
-                page -> project(compiled.get(), session, page));
+                IntStream.range(0, wanted.size())
+                        .filter(column -> hasChangedCast(expressions.get(column)))
+                        .mapToObj(wanted::get)
+                        .toList(),
+                page -> beforeFormat4
+                        ? TextMends.unmended(() -> project(compiled.get(), session, page))
+                        : project(compiled.get(), session, page));
     }
 
     private List<SelectItem> parse(String selectList) {
@@ -178,8 +182,7 @@ public final class CompiledExpressions implements RowExpressions {
             Scope scope,
             List<Symbol> symbols,
             SymbolAllocator allocator,
-            Session session,
-            Runnable onWholeTime) {
+            Session session) {
         Analysis analysis = new Analysis(null, Map.of(), QueryType.OTHERS);
         List<FunctionCall> calls = ExpressionTreeUtils.extractExpressions(List.of(written), FunctionCall.class);
         if (calls.stream().anyMatch(call -> call.getWindow().isPresent())) {
@@ -201,14 +204,6 @@ public final class CompiledExpressions implements RowExpressions {
                 .anyMatch(function -> function.functionKind() != FunctionKind.SCALAR)) {
             throw notOfOneRow("an aggregate");
         }
-        if (beforeFormat4
-                && analysis.getTypes().keySet().stream().anyMatch(part -> cutsATime(part.getNode(), analysis))) {
-            var whole = withoutLengthsOfTimes(written, analysis);
-            if (!whole.equals(written)) {
-                onWholeTime.run();
-                return translate(whole, scope, symbols, allocator, session, onWholeTime);
-            }
-        }
         Expression translated = new TranslationMap(
                         Optional.empty(),
                         scope,
@@ -224,11 +219,10 @@ public final class CompiledExpressions implements RowExpressions {
     }
 
     private Expression withDiffsOfMilliseconds(Expression expression) {
-        return io.trino.sql.ir.ExpressionTreeRewriter.rewriteWith(
-                new io.trino.sql.ir.ExpressionRewriter<Void>() {
+        return ExpressionTreeRewriter.rewriteWith(
+                new ExpressionRewriter<Void>() {
                     @Override
-                    public Expression rewriteCall(
-                            Call written, Void context, io.trino.sql.ir.ExpressionTreeRewriter<Void> rewriter) {
+                    public Expression rewriteCall(Call written, Void context, ExpressionTreeRewriter<Void> rewriter) {
                         Call call = rewriter.defaultRewrite(written, context);
                         return call.function().name().functionName().equals("date_diff")
                                 ? new Call(
@@ -250,27 +244,10 @@ public final class CompiledExpressions implements RowExpressions {
                 : value;
     }
 
-    private io.trino.sql.tree.Expression withoutLengthsOfTimes(
-            io.trino.sql.tree.Expression written, Analysis analysis) {
-        return ExpressionTreeRewriter.rewriteWith(
-                new ExpressionRewriter<Void>() {
-                    @Override
-                    public Cast rewriteCast(Cast cast, Void context, ExpressionTreeRewriter<Void> rewriter) {
-                        return new Cast(
-                                cast.getLocation().orElseThrow(),
-                                rewriter.rewrite(cast.getExpression(), context),
-                                cutsATime(cast, analysis) ? parser.createType("varchar") : cast.getType(),
-                                cast.isSafe());
-                    }
-                },
-                written);
-    }
-
-    private static boolean cutsATime(io.trino.sql.tree.Expression part, Analysis analysis) {
-        return part instanceof Cast cast
-                && analysis.getType(cast) instanceof VarcharType text
-                && !text.isUnbounded()
-                && TextMends.ignoresLength(analysis.getType(cast.getExpression()));
+    private static boolean hasChangedCast(Expression expression) {
+        return IrUtils.preOrder(expression)
+                .anyMatch(part -> part instanceof Cast cast
+                        && TextMends.mayChange(cast.expression().type(), cast.type()));
     }
 
     private static TrinoException notOfOneRow(String what) {

@@ -3,8 +3,10 @@ package dev.weft.sql.trino.mend;
 import static io.trino.spi.function.InvocationConvention.InvocationArgumentConvention.NEVER_NULL;
 import static io.trino.spi.function.InvocationConvention.InvocationReturnConvention.FAIL_ON_NULL;
 
+import com.google.common.collect.Streams;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.tables.parquet.StoredType;
 import io.airlift.slice.Slice;
 import io.trino.metadata.OperatorNameUtil;
 import io.trino.operator.scalar.ChoicesSpecializedSqlScalarFunction;
@@ -12,6 +14,7 @@ import io.trino.operator.scalar.SpecializedSqlScalarFunction;
 import io.trino.spi.function.BoundSignature;
 import io.trino.spi.function.InvocationConvention;
 import io.trino.spi.function.OperatorType;
+import io.trino.spi.type.CharType;
 import io.trino.spi.type.Chars;
 import io.trino.spi.type.TimeWithTimeZoneType;
 import io.trino.spi.type.TimestampType;
@@ -23,10 +26,39 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Mends the casts that make a text which its type cannot hold. */
 public final class TextMends {
+    private static final ScopedValue<Boolean> UNMENDED = ScopedValue.newInstance();
+
+    /** The text of a timestamp without a fraction or a zone. */
+    private static final int TIMESTAMP_LENGTH = "2026-01-01 00:00:00".length();
+
     private TextMends() {}
+
+    /** Computes on this thread with these casts as they were before format 4, for the versions that were trained on their texts. */
+    public static <T> T unmended(Supplier<T> computation) {
+        return ScopedValue.where(UNMENDED, true).call(computation::get);
+    }
+
+    /** Whether the mends can change the result of a cast, or of a part of it. */
+    public static boolean mayChange(Type from, Type to) {
+        if (to instanceof VarcharType text) {
+            return from instanceof TimestampType time
+                    ? text.getLength().filter(length -> length < lengthOf(time)).isPresent()
+                    : !text.isUnbounded() && ignoresLength(from);
+        }
+        if (from instanceof CharType longer && to instanceof CharType shorter) {
+            return shorter.getLength() < longer.getLength();
+        }
+        return Streams.zip(StoredType.parts(from).stream(), StoredType.parts(to).stream(), TextMends::mayChange)
+                .anyMatch(changes -> changes);
+    }
+
+    private static int lengthOf(TimestampType time) {
+        return TIMESTAMP_LENGTH + (time.getPrecision() == 0 ? 0 : 1 + time.getPrecision());
+    }
 
     /** These casts are not told the length, so they are mended where it is bound. */
     @Fault(
@@ -49,9 +81,8 @@ public final class TextMends {
         MethodHandle whole = function.getScalarFunctionImplementation(
                         InvocationConvention.simpleConvention(FAIL_ON_NULL, NEVER_NULL))
                 .getMethodHandle();
-        MethodHandle cut = MethodHandles.publicLookup()
-                .findStatic(
-                        Varchars.class, "truncateToLength", MethodType.methodType(Slice.class, Slice.class, int.class));
+        MethodHandle cut = MethodHandles.lookup()
+                .findStatic(TextMends.class, "cut", MethodType.methodType(Slice.class, Slice.class, int.class));
         return new ChoicesSpecializedSqlScalarFunction(
                 signature,
                 FAIL_ON_NULL,
@@ -59,7 +90,12 @@ public final class TextMends {
                 MethodHandles.filterReturnValue(whole, MethodHandles.insertArguments(cut, 1, text.getBoundedLength())));
     }
 
-    public static boolean ignoresLength(Type from) {
+    @SuppressWarnings("UnusedMethod") // It is called through a handle.
+    private static Slice cut(Slice text, int length) {
+        return UNMENDED.isBound() ? text : Varchars.truncateToLength(text, length);
+    }
+
+    private static boolean ignoresLength(Type from) {
         return from instanceof TimestampType
                 || from instanceof TimestampWithTimeZoneType
                 || from instanceof TimeWithTimeZoneType;
@@ -71,6 +107,7 @@ public final class TextMends {
             test = "casts")
     @Mend("operator/scalar/CharacterStringCasts.charToCharCast")
     public static Slice shortenChar(MethodHandle original, Long from, Long to, Slice text) throws Throwable {
-        return Chars.trimTrailingSpaces((Slice) original.invokeExact(from, to, text));
+        Slice shortened = (Slice) original.invokeExact(from, to, text);
+        return UNMENDED.isBound() ? shortened : Chars.trimTrailingSpaces(shortened);
     }
 }
