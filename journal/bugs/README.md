@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 784, 757 are fixed and 27 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 804, 787 are fixed and 17 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -111,6 +111,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [NULL <> ANY (subquery) was true, and DELETE removed those rows](null-differed-from-any.md) | D7 | fixed |
 | LOSS | [A NULL in an IN list of consecutive values matched the rows that were NULL, and DELETE removed them](null-in-a-list-matched-null.md) | D1 | fixed |
 | LOSS | [A partial cancel committed a part of a write](partial-cancel-committed-part-of-a-write.md) |  | fixed |
+| LOSS | [`ALTER TABLE ... EXECUTE` changed a table inside a read-only transaction](procedures-changed-tables-inside-a-transaction.md) |  | fixed |
 | LOSS | [A row that held a NULL got the wrong answer from a list of rows, and DELETE removed rows that it did not name](row-with-a-null-in-a-list-of-rows.md) |  | fixed |
 | LOSS | [Restarting a roomy node beside one short disk purged all history](silent-node-purges-history.md) | Y1 | fixed |
 | LOSS | [A time that was cast to a short text was stored whole and read cut](time-was-stored-beyond-its-text-type.md) | M1 | fixed |
@@ -132,7 +133,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [`date_diff` counted a unit that lacked less than a millisecond](date-diff-counted-an-incomplete-unit.md) |  | fixed |
 | WRONG | [A filter on a text cast to a date lost the years that do not have four digits](dates-as-texts-were-lost-outside-four-digits.md) |  | fixed |
 | WRONG | [A decimal just beyond the middle of two reals became the farther one](decimal-became-the-farther-real.md) |  | fixed |
-| WRONG | [`stddev` is infinite for numbers that differ by over 1e154](deviation-of-numbers-far-apart-is-infinite.md) |  | **open** |
+| WRONG | [`stddev` was infinite for numbers that differ by over 1e154](deviation-of-numbers-far-apart-is-infinite.md) |  | fixed |
 | WRONG | [Two different subqueries were taken for one](different-subqueries-were-taken-for-one.md) |  | fixed |
 | WRONG | [GROUP BY over an empty cross join invented groups](empty-cross-join-had-groups.md) | D2 | fixed |
 | WRONG | [The last moment of a day was formatted as the next day](end-of-a-day-was-formatted-as-the-next.md) |  | fixed |
@@ -165,6 +166,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A request to S3 or a catalog service could arrive after SETTLE WRITES had succeeded](lost-request-landed-after-the-settling.md) |  | fixed |
 | WRONG | [The mean of bigints over a window depended on the order of its rows](mean-of-bigints-over-a-window-was-inexact.md) | O8 | fixed |
 | WRONG | [A MERGE doubled a row that two source rows reached through different clauses](merge-doubled-a-row-that-two-clauses-changed.md) |  | fixed |
+| WRONG | [`s.length()` of a lambda's argument or of a result's column was that of the table's column](methods-of-columns-of-one-name-were-taken-for-one.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
 | WRONG | [A named window was taken for a partition by the column of that name](named-window-was-taken-for-a-partition.md) |  | fixed |
 | WRONG | [A NaN of the type NUMBER hid a subquery's other values from < ANY](nan-of-number-hid-values-from-any.md) |  | fixed |
@@ -198,7 +200,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Two distinct counts over an Iceberg table lost the group whose key is NULL](two-distinct-counts-lost-the-group-of-null.md) |  | fixed |
 | WRONG | [width_bucket put a value that was within its bounds outside them](value-within-the-bounds-had-no-bucket.md) |  | fixed |
 | WRONG | [Equal numbers had a variance, which was NaN beyond 1e154](variance-of-huge-numbers-is-nan.md) |  | fixed |
+| WRONG | [A view with `p.*` over a table function lost the columns of its input](view-of-a-functions-alias-lost-its-input.md) |  | fixed |
 | WRONG | [A view of a star gave other rows once its table had gained a column](view-of-a-star-changed-its-rows.md) |  | fixed |
+| WRONG | [A view swapped the columns of a table that was rebuilt in another order](view-swapped-the-columns-of-a-rebuilt-table.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [Some views of `*` gave other rows after a column was added](views-of-a-star-took-a-new-column-for-an-old-one.md) |  | fixed |
 | WRONG | [Some views still failed, or gave other rows, once a table had gained a column](views-still-saw-new-columns.md) |  | fixed |
@@ -219,16 +223,19 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A DELETE failed with an internal error beside a widening and an INSERT](delete-fails-beside-a-widening.md) | M4 | fixed |
 | PROMISE | [JDBC's description of a `TRAIN` was now and then answered as an update](described-training-was-answered-as-an-update.md) |  | fixed |
 | PROMISE | [A statement that waited for an equal one was refused after two minutes](follower-of-a-long-query-was-refused.md) | O6 | fixed |
+| PROMISE | [A write whose gateway had forgotten it failed without saying that it may have been made](forgotten-write-failed-without-advice.md) |  | fixed |
 | PROMISE | [JDBC could not read the metadata of a prepared `TRAIN`](jdbc-could-not-describe-a-training.md) |  | fixed |
-| PROMISE | [JSON output quotes a row's decimal beside a time](json-output-quotes-a-decimal-beside-a-time.md) |  | **open** |
+| PROMISE | [JSON output quoted a row's decimal beside a time](json-output-quotes-a-decimal-beside-a-time.md) |  | fixed |
 | PROMISE | [`JOIN LATERAL ... USING` gave an internal error](lateral-with-using-was-an-internal-error.md) |  | fixed |
-| PROMISE | [`t.j.a.bigint()` is refused](long-json-path-before-a-method-is-refused.md) |  | **open** |
+| PROMISE | [`t.j.a.bigint()` was refused](long-json-path-before-a-method-is-refused.md) |  | fixed |
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |
 | PROMISE | [A part of a text failed if its length was near the greatest integer](longest-substring-failed.md) |  | fixed |
 | PROMISE | [A lookup's lost reply could not be fetched again after a collection](lost-reply-of-a-lookup-went-with-a-collection.md) |  | fixed |
-| PROMISE | [`s.length()` gets an internal error if `s` is not grouped](method-of-an-ungrouped-column-gets-an-internal-error.md) |  | **open** |
+| PROMISE | [`weft sql` did not say why it could not print a map whose keys are arrays](map-with-nested-keys-failed-without-a-reason.md) |  | fixed |
+| PROMISE | [`s.length()` got an internal error if `s` was not grouped](method-of-an-ungrouped-column-gets-an-internal-error.md) |  | fixed |
 | PROMISE | [With passwords, npm's client could not cancel its statement](npm-client-cannot-cancel-with-passwords.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
+| PROMISE | [`CREATE TABLE IF NOT EXISTS ... AS` fails if another statement makes the table while it runs](overtaken-create-if-not-exists-as-fails.md) |  | **open** |
 | PROMISE | [A prepared view was stored with its question mark](prepared-view-kept-its-question-mark.md) |  | fixed |
 | PROMISE | [With all workers down, a query failed without saying that it can be retried](query-without-workers-gave-no-advice.md) |  | fixed |
 | PROMISE | [A window's range failed if it reached beyond its key's type](range-frame-beyond-its-type-fails.md) |  | fixed |
@@ -236,6 +243,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A second use made a valid subquery unsupported](second-use-made-a-subquery-unsupported.md) | O5 | fixed |
 | PROMISE | [After SET TIME ZONE, every statement of the session failed](set-time-zone-broke-the-session.md) |  | fixed |
 | PROMISE | [A recursion over a ranked view had too many stages](shared-results-used-up-the-stages.md) | O10 | fixed |
+| PROMISE | [The short path skipped an operand that fails beside a NULL](short-path-skipped-an-operand-that-fails.md) |  | fixed |
 | PROMISE | [CASE a WHEN b, with a column after WHEN, failed with an internal error right above a scan](simple-case-failed-above-a-scan.md) |  | fixed |
 | PROMISE | [A gateway whose clock was behind refused reads of recent moments](slow-gateway-takes-the-past-for-the-future.md) |  | fixed |
 | PROMISE | [A small `INSERT` into a table without a layout left a file from each node](small-insert-writes-a-file-on-each-node.md) | M6 | fixed |
@@ -254,6 +262,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A `UNION ALL` of a table and a table function failed](union-with-a-table-function-failed.md) | Z11 | fixed |
 | PROMISE | [unregister_table failed in the catalog of a service](unregistering-from-a-catalog-service-failed.md) |  | fixed |
 | PROMISE | [Several valid statements failed with internal errors](valid-statements-failed.md) | D12 | fixed |
+| PROMISE | [A view was called stale once the view beneath it had gained a column](view-of-a-grown-view-was-called-stale.md) |  | fixed |
 | PROMISE | [Arithmetic on wide decimals failed although the result fits](wide-decimals-failed-although-the-result-fits.md) |  | fixed |
 | PROMISE | [Comparing year(d) with a very large number failed with an internal error](year-compared-with-a-large-number-failed.md) |  | fixed |
 
@@ -400,6 +409,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A model's query ran in UTC and American English, whatever its author's zone and language](source-ignored-the-clients-zone-and-language.md) | F2 | fixed |
 | WRONG | [State that was named like a moment was left out of files](state-named-like-a-moment-was-not-exported.md) | F6 | fixed |
 | WRONG | [A stored `TRANSFORM` that cast a time to a short text lost its categories](stored-transform-lost-its-categories.md) |  | fixed |
+| WRONG | [After the upgrade, a stored `TRANSFORM` with a nested cast predicted a constant](stored-transform-with-nested-casts-predicted-a-constant.md) |  | fixed |
 | WRONG | [A source's sum of the type NUMBER depended on the order of its rows](sum-of-numbers-depended-on-the-order-of-rows.md) |  | fixed |
 | WRONG | [`thresholds` and `calibration_error` dropped the rows of unknown classes](thresholds-dropped-rows-of-unknown-classes.md) | T10 | fixed |
 | WRONG | [Tables that tied for the `max` of a union got unequal gradients](ties-in-a-union-got-unequal-gradients.md) | F6 | fixed |
@@ -419,7 +429,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A clone of a version that was out of reach did not say that it can be retried](clone-of-a-version-out-of-reach-gave-no-advice.md) |  | fixed |
 | PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
 | PROMISE | [A model with rows that repeat and a column named `$hash` could not be trained](column-named-hash-stopped-the-numbering-of-copies.md) |  | fixed |
-| PROMISE | [A comment on a source table resets early stopping](comment-resets-early-stopping.md) |  | **open** |
+| PROMISE | [A comment on a source table resets early stopping](comment-resets-early-stopping.md) |  | fixed |
 | PROMISE | [Copies of a row could change sides of a holdout when other rows began or ceased to repeat](copies-change-sides-when-other-rows-repeat.md) |  | fixed |
 | PROMISE | [Whether a job diverged depended on where its commits fell](divergence-depended-on-the-commits.md) | F12 | fixed |
 | PROMISE | [A job whose first iterations had far wider examples than the later ones was accepted, and then ran out of memory](early-iteration-with-wide-examples-ran-out-of-memory.md) |  | fixed |
@@ -429,7 +439,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [JDBC's `executeUpdate` threw after `CREATE MODEL` or `TRAIN` had taken effect](jdbc-update-failed-after-training.md) | H7 | fixed |
 | PROMISE | [A job that ran across the upgrade went on without a word if a mended fault of the SQL engine had changed its rows](job-across-an-upgrade-mixes-mended-rows.md) |  | fixed |
 | PROMISE | [A job failed at its first check of the held-out rows, for want of memory that it held itself](job-held-the-memory-of-its-own-check.md) |  | fixed |
-| PROMISE | [A job that moves no weight can be published](job-that-moves-no-weight-can-be-published.md) |  | **open** |
+| PROMISE | [A job that moves no weight can be published](job-that-moves-no-weight-can-be-published.md) |  | fixed |
 | PROMISE | [NULL labels among the rows that a condition held out withheld every night](late-labels-in-a-holdout-withheld-every-night.md) |  | fixed |
 | PROMISE | [A limit came after scoring unless every column was selected](limit-came-after-scoring.md) |  | fixed |
 | PROMISE | [`CREATE MODEL` does not find a column whose name has an `İ`](model-does-not-find-a-dotted-capital-i.md) |  | **open** |
@@ -443,7 +453,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
-| PROMISE | [A refit overlooks an id or a column that its new query derives otherwise](refit-overlooks-what-its-query-derives-otherwise.md) |  | **open** |
+| PROMISE | [A refit overlooks an id or a column that its new query derives otherwise](refit-overlooks-what-its-query-derives-otherwise.md) |  | fixed |
+| PROMISE | [A refit took a passing fault for a query with other rows](refit-took-a-fault-for-other-rows.md) |  | fixed |
 | PROMISE | [`TRAIN` is refused when a column's new type changes only the rounding of a derived vector](rounding-of-a-vector-refuses-training.md) |  | fixed |
 | PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | fixed |
 | PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |
@@ -521,6 +532,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name](withdrawn-creation-deleted-the-next-table.md) |  | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
 | WRONG | [One bad row ended the doubt about its column](bad-rows-hid-doubts.md) | W2 | fixed |
+| WRONG | [Through CSV into a new table, one blank text made numbers of the other texts in its column](blank-text-undid-the-marks-of-its-column.md) |  | fixed |
 | WRONG | [A bloom filter hid the rows of a widened column, and -0.0](bloom-filter-hid-rows.md) |  | fixed |
 | WRONG | [Codes that look like numbers became other values](codes-were-loaded-as-numbers.md) |  | fixed |
 | WRONG | [A column that only a few files of an attached folder had was left out in silence](column-of-few-files-was-not-seen.md) |  | fixed |
@@ -544,6 +556,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An import zeroed a moment that PREDICT reads](import-zeroed-a-moment-that-predict-reads.md) |  | fixed |
 | WRONG | [An INSERT put files of the old columns into a replaced Iceberg table](insert-landed-in-a-replaced-iceberg-table.md) |  | fixed |
 | WRONG | [`IS NULL` on a field missed the rows whose row was NULL](is-null-missed-the-fields-of-null-rows.md) | U7 | fixed |
+| WRONG | [Parquet files that were joined loaded as the first one alone](joined-parquet-files-loaded-as-the-first.md) |  | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
 | WRONG | [A bound of the least number ruled out every truncated partition](least-number-ruled-out-every-truncated-partition.md) |  | fixed |
 | WRONG | [Lists as pandas and DuckDB print them were mangled in an append](lists-with-single-quotes-were-mangled.md) | W3 | fixed |
@@ -552,7 +565,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A load of a folder took the draft of a killed unload for data](load-took-drafts-and-links-for-more-data.md) | W8 | fixed |
 | WRONG | [One NA made a column of numbers text](numbers-with-na-became-text.md) |  | fixed |
 | WRONG | [An old version of an Iceberg table was filtered by the new columns](old-iceberg-version-was-filtered-by-new-columns.md) |  | fixed |
-| WRONG | [A CSV file whose only column has quoted numbers or dates can become a table of text](one-quoted-column-stays-text.md) |  | **open** |
+| WRONG | [A CSV file whose only column has quoted numbers or dates became a table of text](one-quoted-column-stays-text.md) |  | fixed |
 | WRONG | [An Iceberg table of ORC moved some times before 1970 by a second](orc-moved-times-before-1970.md) |  | fixed |
 | WRONG | [Other programs' quotes and escapes made text of numbers and dates](other-programs-quotes-made-text.md) |  | fixed |
 | WRONG | [A Parquet catalog inside an Iceberg table showed its deleted rows](parquet-catalog-read-the-inside-of-an-iceberg-table.md) | E29 | fixed |
@@ -568,6 +581,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A restore changed a view whose text held the name of a file](restore-changed-a-text-that-named-a-file.md) |  | fixed |
 | WRONG | [A row was read as NULL once the fields in its file were dropped](row-without-its-stored-fields-was-read-as-null.md) |  | fixed |
 | WRONG | [A row could go to the header, or join others, without a note](rows-were-lost-to-headers-and-quotes-silently.md) | W12, W13 | fixed |
+| WRONG | [The header of a second CSV file, joined to the first, was loaded as a row](second-header-was-loaded-as-a-row.md) |  | fixed |
 | WRONG | [A shortened file of Avro hid rows of an Iceberg table, and the next write made that final](shortened-manifest-hid-rows.md) | U10 | fixed |
 | WRONG | [A span of hours became a time with an offset, and doubled carriage returns added rows](spans-and-line-ends-were-misread.md) |  | fixed |
 | WRONG | [Two stray quotes joined the rows between them](stray-quotes-joined-rows.md) |  | fixed |
@@ -577,7 +591,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An unload ran a write, and ran it again after losing its gateway](unload-repeated-a-write.md) | W16 | fixed |
 | WRONG | [`weft unload` took a gateway that was being stopped for the end of its rows](unload-took-a-stopping-gateway-for-the-end.md) |  | fixed |
 | WRONG | [Unloaded texts came back into a new table as numbers and dates](unloaded-texts-became-other-values.md) | W19 | fixed |
-| WRONG | [Through CSV into a new table, a column of texts such as `[1, 2]` can come back as arrays](unloaded-texts-come-back-as-arrays.md) |  | **open** |
+| WRONG | [Through CSV into a new table, a column of texts such as `[1, 2]` came back as arrays](unloaded-texts-come-back-as-arrays.md) |  | fixed |
 | WRONG | [Codes and long whole numbers were changed inside arrays, in folders' names and in some spellings](whole-numbers-and-codes-were-changed.md) | W7, W14 | fixed |
 | HOLE | [An unload or an export opened the file that it replaced to another group](replaced-file-changed-its-group.md) |  | fixed |
 | HOLE | [An unload or an export over a file with an access control list opened it to the file's group](replaced-file-lost-its-access-control-list.md) |  | fixed |
@@ -611,7 +625,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A rollback to equality deletes whose key had been dropped made an Iceberg table unreadable](rollback-brought-back-deletes-without-their-key.md) |  | fixed |
 | PROMISE | [A rollback brought back files whose rows had none of the present fields](rollback-brought-back-rows-of-other-fields.md) |  | fixed |
 | PROMISE | [CSV as spreadsheets and Spark save it was refused or got other columns](saved-csv-was-refused.md) |  | fixed |
-| PROMISE | [An Iceberg write that a change of format or type overtakes can report an unknown outcome](some-overtaken-iceberg-writes-are-left-in-doubt.md) |  | **open** |
+| PROMISE | [An Iceberg write that a change of format, type or history overtook reported an unknown outcome](some-overtaken-iceberg-writes-are-left-in-doubt.md) |  | fixed |
 | PROMISE | [A sorted table of Parquet refused the early times that only ORC should](sorted-parquet-refused-early-times.md) |  | fixed |
 | PROMISE | [Sound files were refused](sound-files-were-refused.md) | W17 | fixed |
 | PROMISE | [Sound Iceberg tables were refused as shortened](sound-iceberg-tables-were-called-shortened.md) |  | fixed |
@@ -634,6 +648,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | WRONG | [Around a loss of the majority, attached catalogs were denied, and listings left them out](attached-catalogs-vanished-without-a-majority.md) |  | fixed |
+| WRONG | [A table named `t$versions` stood in for the versions of a later table `t`](stored-table-stands-in-for-a-listing.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
 | HOLE | [A source that was narrowed, restored or attached anew opened its model's keys](changed-sources-opened-a-models-keys.md) | V1, V2, V3, V5, V10 | fixed |
 | HOLE | [A clone showed the categories and keys that its original hid](clone-showed-a-hidden-source.md) | G13 | fixed |
@@ -651,11 +666,14 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A model over a view told how many rows the view hides](model-counted-the-hidden-rows-of-a-view.md) |  | fixed |
 | HOLE | [A view with `SECURITY INVOKER` could be slipped under an administrator's model, and read with the administrator's rights](model-lent-its-rights-to-anothers-view.md) |  | fixed |
 | HOLE | [A user chose a table's folder in a catalog service by slashes in its name](name-with-slashes-chose-a-folder.md) |  | fixed |
+| HOLE | [A new column in a view's subquery opened its hidden rows](new-column-opened-a-views-hidden-rows.md) |  | fixed |
 | HOLE | [A new user inherited the jobs and the views' rights of a dropped user of the same name](new-user-inherited-from-a-dropped-one.md) |  | fixed |
 | HOLE | [A new user could kill the statements of a dropped user of the same name](new-user-killed-a-dropped-ones-statement.md) |  | fixed |
 | HOLE | [A new user saw the recent statements of a dropped user of the same name](new-user-saw-a-dropped-ones-statements.md) |  | fixed |
 | HOLE | [A clone from an earlier release showed hidden inputs once its original was dropped](old-clone-outlived-the-date-of-its-inputs.md) |  | fixed |
 | HOLE | [Renaming a schema to a name with a capital let another user take all its tables](renamed-schema-could-be-taken-over.md) | G1 | fixed |
+| HOLE | [A replaced view with `SECURITY INVOKER` passed for its old owner's](replaced-invokers-view-passed-for-its-old-owners.md) |  | fixed |
+| HOLE | [A replaced view lent its replacer's rights to its old owner](replaced-view-lent-its-replacers-rights.md) |  | fixed |
 | HOLE | [A restore kept the users and grants that the cluster had before](restore-kept-the-clusters-own-users.md) | E21 | fixed |
 | HOLE | [A grant on a restored copy opened the models of its original](restored-copy-passed-for-its-original.md) |  | fixed |
 | HOLE | [A restored view or model ran as a later user of its owner's name](restored-view-ran-as-a-later-user.md) | V6 | fixed |
@@ -672,6 +690,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A view with `SECURITY INVOKER` could be slipped under an administrator's view, and read with the administrator's rights](view-lent-its-rights-to-anothers-view.md) |  | fixed |
 | HOLE | [A view in an attached catalog service ran with the rights of whichever user it named](view-of-a-service-ran-as-any-user.md) |  | fixed |
 | HOLE | [A view over a closed view of `VALUES` showed its hidden rows in plans and statistics](view-of-values-hid-nothing.md) | G15 | fixed |
+| HOLE | [A view's subquery took an outer column for one that its table had lost](view-takes-an-outer-column-for-a-lost-one.md) |  | fixed |
 | PROMISE | [A column that was added under a view took its reader's old batches away](added-column-took-batches-from-a-views-reader.md) |  | fixed |
 | PROMISE | [The audit log named no table for the statements of models](audit-log-omitted-the-tables-of-models.md) | V9 | fixed |
 | PROMISE | [The audit log lost the events that it was writing if memory ran out just then](audit-writer-lost-what-it-had-taken.md) |  | fixed |
@@ -690,6 +709,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A model's owner lost its inputs when the former author of his view ceased to be an administrator](owner-lost-his-model-when-a-views-author-left.md) |  | fixed |
 | PROMISE | [A model's owner was refused its contents once the table behind its view was dropped](owner-was-refused-behind-a-view-without-its-table.md) |  | fixed |
 | PROMISE | [A role or another user's name in a header gave HTTP 500, and no line in the audit log](refused-headers-gave-a-server-error.md) | G24 | fixed |
+| PROMISE | [The owner of a renamed schema could not bring back others' tables that were dropped in it](renamed-schemas-owner-cannot-undrop.md) |  | fixed |
 | PROMISE | [After a restore, analysts could no longer see the inputs of models that read a view](restore-took-rights-to-models-of-views.md) | E28 | fixed |
 | PROMISE | [After a restore, a user whose name had been reused did not count as having started her own jobs](restored-user-lost-sight-of-her-jobs.md) |  | fixed |
 | PROMISE | [`CREATE SCHEMA ... AUTHORIZATION` recorded any text as the owner](schema-could-be-made-in-anothers-name.md) | G8 | fixed |
@@ -784,7 +804,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | CRASH | [Picking one row from a small table of wide rows ended the node that read it](lookup-of-a-wide-row-ended-the-gateway.md) | D11 | fixed |
 | CRASH | [Each language that a client made up stayed in the nodes' heaps for good](made-up-languages-stayed-in-the-heap.md) |  | fixed |
 | CRASH | [`CREATE MODEL` over hundreds of long vectors ended the gateway](many-long-vectors-ended-the-survey.md) |  | fixed |
-| CRASH | [A `GROUP BY` with very large states can end a node that has many cores and little memory](many-threads-use-up-the-spare-regions.md) |  | **open** |
+| CRASH | [A `GROUP BY` with very large states could end a node that had many cores and little memory](many-threads-use-up-the-spare-regions.md) |  | fixed |
 | CRASH | [One cast of a constant to wide rows could end the gateway](one-constant-cast-ended-the-gateway.md) | J3 | fixed |
 | CRASH | [Storing a row whose columns all repeated one large value ended the node](one-huge-row-ended-its-writer.md) |  | fixed |
 | CRASH | [Scoring one row with a long bag ended the gateway](one-long-bag-ended-the-gateway.md) | V11 | fixed |

@@ -37,7 +37,7 @@ final class EagerOperands extends ExpressionRewriter<Void> {
         List<Expression> operands = new ArrayList<>();
         SequencedMap<Symbol, Expression> values = new LinkedHashMap<>();
         for (Expression written : call.arguments()) {
-            Expression operand = rewriter.rewrite(written, context);
+            Expression operand = rewriter.rewrite(written, null);
             if (operands.isEmpty() || computesNothing(operand)) {
                 operands.add(operand);
             } else {
