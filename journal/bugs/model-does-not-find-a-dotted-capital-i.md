@@ -2,15 +2,16 @@
 
 - **Area:** models
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** the checks of the promises (N71)
 - **Reproduction:** none
-- **Test:** `UnusualStatementsTest.aModelFindsAColumnWhoseNameGrowsWhenItIsLowered`
+- **Test:** `UnusualStatementsTest.aModelFindsAColumnWhoseNameGrowsWhenItIsLowered`, `UnusualStatementsTest.soDoAllItsOptionsAndStatements`
 
 **How it showed.** It fails with "The model needs a column", for a label and for a feature that the query names.
 
 **Cause.** The engine lowers some names and not others. A lowered `İ` is two characters, which `equalsIgnoreCase` does not match.
 
-**What was tried.** One comparison that lowers both names first, in about twenty classes, made labels, features, `embed` and `TRANSFORM` work. It has yet to be brought in.
+**Fix.** All that compares a model's columns asks `ColumnSpelling`, which lowers both names first, as the engine does. `İL` still finds `il`, as it did, unless there is a column `İl` too.
+A first draft took a lowered `İ` for an `i`, and so could not tell those two columns apart.
 
-**Until it is fixed.** Give the column another name, with `AS`.
+**Cost.** None.

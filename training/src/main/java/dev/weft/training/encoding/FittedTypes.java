@@ -19,7 +19,7 @@ public final class FittedTypes {
 
     /** The types that the features and the label had, by their names in any case. An encoding may have no record of them. */
     public static Map<String, String> of(Encoding encoding) {
-        Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> types = new TreeMap<>(ColumnSpelling.ORDER);
         encoding.reports().stream()
                 .filter(report -> report.role().equals("feature"))
                 .forEach(report ->

@@ -31,7 +31,7 @@ public record Holdout(
 
     public Holdout {
         columns = Objects.requireNonNullElse(columns, List.of());
-        types = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(types, Map.of()), String.CASE_INSENSITIVE_ORDER);
+        types = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(types, Map.of()), ColumnSpelling.ORDER);
     }
 
     public Holdout(double share, long seed) {
@@ -67,7 +67,7 @@ public record Holdout(
     }
 
     private static Map<String, String> typesIn(Encoding encoding) {
-        Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> types = new TreeMap<>(ColumnSpelling.ORDER);
         encoding.reports()
                 .forEach(report ->
                         types.put(report.column().name(), report.column().type()));

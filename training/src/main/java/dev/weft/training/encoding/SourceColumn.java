@@ -1,5 +1,6 @@
 package dev.weft.training.encoding;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +27,7 @@ public record SourceColumn(String name, String type, Kind kind) {
 
     /** Does as {@link #positionOf} does, in a time that does not grow with the number of columns. */
     public static ToIntFunction<String> positionsIn(List<SourceColumn> columns) {
-        Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, Integer> positions = new TreeMap<>(ColumnSpelling.ORDER);
         for (int position = 0; position < columns.size(); position++) {
             positions.merge(columns.get(position).name(), position, (_, _) -> -1);
         }
@@ -38,8 +39,16 @@ public record SourceColumn(String name, String type, Kind kind) {
 
     public static int positionOf(String name, List<SourceColumn> columns) {
         int[] found = IntStream.range(0, columns.size())
-                .filter(position -> columns.get(position).name().equalsIgnoreCase(name))
+                .filter(position ->
+                        ColumnSpelling.matching(name).test(columns.get(position).name()))
                 .toArray();
+        if (found.length > 1) {
+            int[] same = Arrays.stream(found)
+                    .filter(position ->
+                            ColumnSpelling.same(name, columns.get(position).name()))
+                    .toArray();
+            found = same.length > 0 ? same : found;
+        }
         if (found.length == 1) {
             return found[0];
         }

@@ -15,6 +15,7 @@ import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.fit.InputGroups;
@@ -53,7 +54,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
             @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Double> firstSkippedShare) {
         public Inputs {
             optionalColumns = ImmutableSortedMap.copyOf(
-                    Objects.requireNonNullElse(optionalColumns, Map.of()), String.CASE_INSENSITIVE_ORDER);
+                    Objects.requireNonNullElse(optionalColumns, Map.of()), ColumnSpelling.ORDER);
             extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
         }
 

@@ -1,6 +1,7 @@
 package dev.weft.training.reshaping;
 
 import dev.weft.training.encoding.ColumnReport;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Cross;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
@@ -23,11 +24,11 @@ import java.util.stream.IntStream;
 public final class Refit {
     private final Encoding old;
     private final Encoding fitted;
-    private final Map<String, Feature> found = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, Feature> found = new TreeMap<>(ColumnSpelling.ORDER);
     private final List<Feature> features = new ArrayList<>();
     private final List<List<Term>> inputs = new ArrayList<>();
     private final List<Term> standIns = new ArrayList<>();
-    private final Map<String, KeptFeature> kept = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, KeptFeature> kept = new TreeMap<>(ColumnSpelling.ORDER);
     private final Map<String, String> changes = new LinkedHashMap<>();
     private final Set<String> afresh;
     private boolean keepsPredictions;

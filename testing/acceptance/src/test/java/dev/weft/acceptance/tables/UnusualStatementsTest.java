@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import dev.weft.knownbugs.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A statement gets its answer, or an error that says what is wrong with it. */
 final class UnusualStatementsTest {
@@ -23,13 +26,43 @@ final class UnusualStatementsTest {
     }
 
     @Test
-    @KnownBug(value = "model-does-not-find-a-dotted-capital-i", failsWith = "The model needs a column")
     void aModelFindsAColumnWhoseNameGrowsWhenItIsLowered() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("dotted_names")) {
             sql.execute("CREATE TABLE t AS SELECT n AS \"İl\", n > 99 AS y FROM UNNEST(sequence(1, 300)) t(n)");
             sql.run("CREATE MODEL dotted WITH (label = 'y') AS SELECT \"İl\", y FROM t");
 
-            assertThat(sql.rows("TABLE dotted.inputs")).hasSize(1);
+            assertThat(sql.column("SELECT DISTINCT column_name FROM dotted.inputs"))
+                    .hasSize(1);
+        }
+    }
+
+    /** To the engine, a lowered İ is no i. So the second model has two columns, and the third finds its own as Turkish spells them. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        `` | label = 'İş', id = 'İd', embed = ARRAY['İl'] | n AS "İd", n % 7 AS "İl", sin(n) AS x, n % 7 > 3 AS "İş" | 1 AS "İl", 0 AS x | true
+        `` | label = 'y', embed = ARRAY['İl'] | n % 7 AS "İl", sin(n) AS il, n % 7 > 3 AS y | 1 AS "İl", 0 AS il | true
+        `` | label = 'İŞ' | n % 7 AS il, CAST(n % 2 AS varchar) AS k, n % 7 > 3 AS "iş" | 1 AS "İL", '0' AS k | false
+        TRANSFORM (-n AS "İl", y) | label = 'y' | n, n > 99 AS y | 1 AS n | false""")
+    void soDoAllItsOptionsAndStatements(
+            String transform, String options, String columns, String input, boolean embeds) {
+        try (Sql sql = LocalCluster.shared().connect()) {
+            sql.run(
+                    "CREATE OR REPLACE MODEL dotted_too %s WITH (%s, batch_size = 50) AS SELECT %s FROM UNNEST(sequence(1, 300)) t(n)"
+                            .formatted(transform, options, columns));
+            sql.run("TRAIN MODEL dotted_too TO VERSION 20");
+            String predict =
+                    "SELECT probabilities FROM TABLE(predict('dotted_too', TABLE(SELECT %s)))".formatted(input);
+            Object before = sql.value(predict);
+
+            assertThat(sql.rows("ALTER MODEL dotted_too REFIT").getFirst()).endsWith(true, List.of());
+            assertThat(sql.value(predict)).isEqualTo(before);
+            if (embeds) {
+                assertThat(
+                                sql.rows(
+                                        "SELECT embedding FROM TABLE(embeddings('dotted_too', 'İl', TABLE(SELECT 1 AS \"İl\")))"))
+                        .hasSize(1);
+            }
+            sql.execute("DROP MODEL dotted_too");
         }
     }
 

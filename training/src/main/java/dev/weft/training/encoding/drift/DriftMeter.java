@@ -2,6 +2,7 @@ package dev.weft.training.encoding.drift;
 
 import com.google.common.collect.Streams;
 import dev.weft.training.encoding.ColumnReport;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
@@ -99,7 +100,7 @@ public final class DriftMeter {
     }
 
     private static List<Reading> readingsOf(Encoding encoding, Predicate<String> asFloats) {
-        Map<String, ColumnReport> reports = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, ColumnReport> reports = new TreeMap<>(ColumnSpelling.ORDER);
         encoding.reports().forEach(report -> reports.put(report.column().name(), report));
         return encoding.features().stream()
                 .flatMap(feature -> gaugesOf(

@@ -1,6 +1,7 @@
 package dev.weft.training.encoding.fit;
 
 import dev.weft.language.ExtraInputs;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.Feature;
@@ -71,14 +72,15 @@ public final class InputGroups {
 
     private static Optional<String> nameOf(Feature feature, InputOptions options) {
         return options.groups().keySet().stream()
-                .filter(name -> options.groups().get(name).getFirst().equalsIgnoreCase(feature.column()))
+                .filter(name -> ColumnSpelling.matching(feature.column())
+                        .test(options.groups().get(name).getFirst()))
                 .findFirst();
     }
 
     private static List<Feature> denseMembers(List<Feature> features, List<String> columns) {
         return columns.stream()
-                .flatMap(column ->
-                        features.stream().filter(feature -> feature.column().equalsIgnoreCase(column)))
+                .flatMap(column -> features.stream()
+                        .filter(feature -> ColumnSpelling.matching(column).test(feature.column())))
                 .filter(feature -> !(feature instanceof Feature.Embedded))
                 .toList();
     }

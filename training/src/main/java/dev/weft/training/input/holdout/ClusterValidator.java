@@ -18,6 +18,7 @@ import dev.weft.store.LostFileException;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.FeatureEncoder;
@@ -89,7 +90,7 @@ public final class ClusterValidator implements Validator {
                     new LabelEncoder(encoding.target().orElseThrow(), columns),
                     encoding.sampleWeight()
                             .filter(name ->
-                                    columns.stream().map(SourceColumn::name).anyMatch(name::equalsIgnoreCase))
+                                    columns.stream().map(SourceColumn::name).anyMatch(ColumnSpelling.matching(name)))
                             .map(_ -> new SampleWeights(encoding, columns)));
         }
 
@@ -211,7 +212,7 @@ public final class ClusterValidator implements Validator {
         Manifest manifest = store.readManifest(rows);
         // No feature finds a column that has no name.
         List<SourceColumn> columns = contentsOf(manifest).columns.stream()
-                .map(column -> features.stream().anyMatch(column.name()::equalsIgnoreCase)
+                .map(column -> features.stream().anyMatch(ColumnSpelling.matching(column.name()))
                         ? new SourceColumn("", column.type(), column.kind())
                         : column)
                 .toList();

@@ -1,6 +1,7 @@
 package dev.weft.training.input.holdout;
 
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FittedTypes;
@@ -26,7 +27,7 @@ record FeaturesAtHand(List<SourceColumn> columns, RowPage page) {
 
     private static Map<String, Integer> positionsOfReadable(Encoding encoding, List<SourceColumn> drawn) {
         Map<String, String> types = FittedTypes.of(encoding);
-        Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, Integer> positions = new TreeMap<>(ColumnSpelling.ORDER);
         for (int position = 0; position < drawn.size(); position++) {
             SourceColumn column = drawn.get(position);
             if (FittedTypes.readsAs(column.type(), types.getOrDefault(column.name(), column.type()))) {

@@ -3,6 +3,7 @@ package dev.weft.training.scoring.metrics;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
@@ -51,7 +52,7 @@ public final class PermutationImportance {
         this.columns = columns;
         kept = columns.stream()
                 .map(column -> column.kind() == SourceColumn.Kind.NUMBER
-                                && !column.name().equalsIgnoreCase(target.column())
+                                && !ColumnSpelling.matching(target.column()).test(column.name())
                         ? new SourceColumn(column.name(), column.type(), SourceColumn.Kind.TIME)
                         : column)
                 .toList();

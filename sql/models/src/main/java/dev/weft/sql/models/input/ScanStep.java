@@ -7,6 +7,7 @@ import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.input.scan.SourceScan;
 import io.trino.spi.TrinoException;
 import io.trino.spi.function.table.Argument;
@@ -61,7 +62,9 @@ record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
 
     /** A name for a column that is added to the source's own, whatever those are called. */
     String unusedName(String wanted) {
-        return scan.task().columns().stream().anyMatch(wanted::equalsIgnoreCase) ? unusedName(wanted + "$") : wanted;
+        return scan.task().columns().stream().anyMatch(ColumnSpelling.matching(wanted))
+                ? unusedName(wanted + "$")
+                : wanted;
     }
 
     /** The table that one of the functions makes of a query's rows. */

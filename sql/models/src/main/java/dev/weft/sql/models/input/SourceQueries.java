@@ -12,6 +12,7 @@ import dev.weft.sql.spi.query.QueryEstimate;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -99,7 +100,7 @@ final class SourceQueries {
 
     /** By name, in any case. */
     static Map<String, String> types(List<SourceColumn> columns) {
-        Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> types = new TreeMap<>(ColumnSpelling.ORDER);
         columns.forEach(column -> types.put(column.name(), column.type()));
         return types;
     }

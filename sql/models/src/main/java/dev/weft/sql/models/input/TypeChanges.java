@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import dev.weft.sql.models.input.cells.SideFunctions;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.store.LostFileException;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.encoding.Holdout;
@@ -162,9 +163,9 @@ final class TypeChanges {
     /** The encoding itself refuses a feature or a label that has become another kind of value. */
     private boolean isRead(Column column) {
         return encoding.id()
-                        .filter(id -> id.column().equalsIgnoreCase(column.name()))
+                        .filter(id -> ColumnSpelling.matching(column.name()).test(id.column()))
                         .isPresent()
-                || (encoding.columns().stream().anyMatch(column.name()::equalsIgnoreCase)
+                || (encoding.columns().stream().anyMatch(ColumnSpelling.matching(column.name()))
                         && FittedTypes.readsAs(column.now.type(), column.was));
     }
 
@@ -173,7 +174,7 @@ final class TypeChanges {
     }
 
     private boolean decides(String column) {
-        return deciding.stream().anyMatch(column::equalsIgnoreCase);
+        return deciding.stream().anyMatch(ColumnSpelling.matching(column));
     }
 
     private FrozenQuery derived(FrozenQuery rows, List<Column> inputs, Function<Column, String> value) {

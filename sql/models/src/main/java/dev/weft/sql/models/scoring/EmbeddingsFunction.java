@@ -24,6 +24,7 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.tensor.Matrix;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FeatureEncoder;
@@ -50,6 +51,7 @@ import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import io.trino.spi.type.ArrayType;
 import java.lang.foreign.Arena;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -133,7 +135,8 @@ public final class EmbeddingsFunction extends TableFunction<EmbeddingsFunction.H
     private Feature.Embedded featureOf(Subject subject, String column) {
         List<Feature.Embedded> embedded = scorers.encodingOf(subject).embedded();
         return embedded.stream()
-                .filter(feature -> feature.column().equalsIgnoreCase(column))
+                .filter(feature -> ColumnSpelling.matching(column).test(feature.column()))
+                .sorted(Comparator.comparing(feature -> !ColumnSpelling.same(column, feature.column())))
                 .findFirst()
                 .orElseThrow(() -> ModelException.invalid(
                         "Model '%s' does not embed a column '%s'; it embeds %s",

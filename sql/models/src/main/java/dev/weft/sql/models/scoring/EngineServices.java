@@ -9,6 +9,7 @@ import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.TrainingRecipe;
 import io.trino.spi.connector.ColumnMetadata;
@@ -68,7 +69,7 @@ public final class EngineServices {
         FrozenQuery source = sourceOf(recipe);
         Map<String, Set<ClientSetting>> known = settings.getIfPresent(source);
         if (known == null) {
-            known = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            known = new TreeMap<>(ColumnSpelling.ORDER);
             Streams.forEachPair(
                     columnsOf(recipe).stream().map(ColumnMetadata::getName),
                     recorded(source, AttachedSource.QueryColumn::settings)

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.FittedTypes;
@@ -68,7 +69,7 @@ public record ScoringInput(
                         (field, position) ->
                                 new ColumnMetadata(field.getName().orElse("_col" + position), field.getType()))
                 .toList();
-        Map<String, String> lacking = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> lacking = new TreeMap<>(ColumnSpelling.ORDER);
         lacking.putAll(model.inputs().optionalColumns());
         all.forEach(column -> lacking.remove(column.getName()));
         List<ColumnMetadata> absent = lacking.entrySet().stream()
@@ -81,7 +82,7 @@ public record ScoringInput(
             requireNoOtherUnnamed(argument, columns);
             return converted(columns, absent, names, FittedTypes.of(encoding), engine, start, authors.apply(present));
         }
-        Map<String, Type> trainedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, Type> trainedTypes = new TreeMap<>(ColumnSpelling.ORDER);
         TrainingRecipe training = recipe.get();
         boolean beforeFormat4 = training.source().predatesFormat4();
         engine.columnsOf(training).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
@@ -126,7 +127,7 @@ public record ScoringInput(
         if (absent.isEmpty() && types.equals(read.types())) {
             return new ScoringInput(read, read, "", List.of(), List.of(), start.toEpochMilli(), false, authors);
         }
-        Map<String, Type> typeOf = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, Type> typeOf = new TreeMap<>(ColumnSpelling.ORDER);
         Streams.forEachPair(read.names().stream(), types.stream(), typeOf::put);
         absent.forEach(column -> typeOf.put(column.getName(), column.getType()));
         var derived = new InputColumns(
@@ -135,7 +136,7 @@ public record ScoringInput(
                 IntStream.range(0, names.size()).boxed().toList());
         List<String> lacking = absent.stream()
                 .map(ColumnMetadata::getName)
-                .filter(name -> names.stream().anyMatch(name::equalsIgnoreCase))
+                .filter(name -> names.stream().anyMatch(ColumnSpelling.matching(name)))
                 .toList();
         return new ScoringInput(
                 read, derived, selectList(conversions, absent), names, lacking, start.toEpochMilli(), false, authors);

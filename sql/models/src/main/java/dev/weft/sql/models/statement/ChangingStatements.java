@@ -8,6 +8,7 @@ import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Feature;
@@ -114,7 +115,7 @@ record ChangingStatements(
                     .toList();
             Optional<Set<String>> rederived = new Derivations(sources.engine().queries(), frozen)
                     .changedBetween(seen.definition(), definition, altered);
-            Set<String> doubtful = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            Set<String> doubtful = new TreeSet<>(ColumnSpelling.ORDER);
             doubtful.addAll(ofQuery.doubtful());
             doubtful.addAll(rederived.isEmpty() ? old.columns() : List.of());
             var merged = new Refit(
@@ -255,10 +256,10 @@ record ChangingStatements(
         Feeds.Fitted fitted = sources.feeds().fit(source, options, holdout);
         List<String> embedded = fitted.encoding().embedded().stream()
                 .map(Feature::column)
-                .filter(column -> options.inputs().embed().stream().anyMatch(column::equalsIgnoreCase)
+                .filter(column -> options.inputs().embed().stream().anyMatch(ColumnSpelling.matching(column))
                         || old.features().stream()
                                 .noneMatch(feature -> feature instanceof Feature.Category
-                                        && feature.column().equalsIgnoreCase(column)))
+                                        && ColumnSpelling.matching(column).test(feature.column())))
                 .toList();
         return embedded.size() == fitted.encoding().embedded().size()
                 ? fitted

@@ -3,6 +3,7 @@ package dev.weft.sql.models.statement;
 import dev.weft.sql.models.input.SourceFailures;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
@@ -27,7 +28,7 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
      * @param retyped those that differ already, since the query has other types or formulas
      */
     Optional<Set<String>> changedBetween(ModelDefinition old, ModelDefinition next, List<String> retyped) {
-        Set<String> changed = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> changed = new TreeSet<>(ColumnSpelling.ORDER);
         changed.addAll(retyped);
         if (old.transform().equals(next.transform())) {
             return Optional.of(changed);
@@ -88,7 +89,8 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
                     all.get(was).getType().getDisplayName())) {
                 names.add(all.get(now).getName());
                 tests.add("count_if(c%d IS DISTINCT FROM c%d) > 0".formatted(was, now));
-            } else if (id.filter(all.get(now).getName()::equalsIgnoreCase).isPresent()) {
+            } else if (id.filter(ColumnSpelling.matching(all.get(now).getName()))
+                    .isPresent()) {
                 names.add(all.get(now).getName());
                 tests.add(
                         "count_if(CAST(c%d AS varchar) IS DISTINCT FROM CAST(c%d AS varchar)) > 0".formatted(was, now));

@@ -6,6 +6,7 @@ import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.scoring.EngineServices;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FittedTypes;
@@ -83,7 +84,7 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
                 .columns()
                 .stream()
                 .map(ColumnMetadata::getName)
-                .collect(Collectors.toCollection(() -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER)));
+                .collect(Collectors.toCollection(() -> new TreeSet<>(ColumnSpelling.ORDER)));
     }
 
     /** About how many different values some columns have together, for each row of a source. It takes a scan. */
@@ -102,7 +103,7 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
         ModelDefinition definition = recipe.model().definition();
         List<String> features =
                 encoding.features().stream().map(Feature::column).toList();
-        Map<String, String> read = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> read = new TreeMap<>(ColumnSpelling.ORDER);
         if (definition.transform().isEmpty()) {
             Map<String, String> types = FittedTypes.of(encoding);
             features.forEach(name -> read.put(name, types.getOrDefault(name, "unknown")));

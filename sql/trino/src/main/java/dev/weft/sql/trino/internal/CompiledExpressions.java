@@ -10,6 +10,7 @@ import com.google.inject.Injector;
 import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.trino.mend.TextMends;
+import dev.weft.training.encoding.ColumnSpelling;
 import io.airlift.slice.Slices;
 import io.trino.Session;
 import io.trino.execution.warnings.WarningCollector;
@@ -162,7 +163,7 @@ public final class CompiledExpressions implements RowExpressions {
                             .or(() -> Optional.of(column.getExpression())
                                     .filter(Identifier.class::isInstance)
                                     .map(Identifier.class::cast))
-                            .filter(alias -> alias.getValue().equalsIgnoreCase(name))
+                            .filter(alias -> ColumnSpelling.same(alias.getValue(), name))
                             .isPresent()) {
                 return column.getExpression();
             }
