@@ -143,6 +143,9 @@ final class ScalarPredictTest {
             SELECT predict('calls', ROW(x, y, carrier), tga => 'published') FROM p | model, input, version, tag
             SELECT predict('calls', ROW(x, y, carrier)) OVER () FROM p           | no window function
             SELECT transform(ARRAY[x], x -> predict('calls', ROW(x, y, carrier))) FROM p | in a lambda
+            SELECT * FROM p MATCH_RECOGNIZE (ORDER BY id MEASURES count(*) AS n PATTERN (a) DEFINE a AS predict('calls', ROW(x, y, carrier)).prediction) | select list of a subquery
+            SELECT * FROM p MATCH_RECOGNIZE (ORDER BY id MEASURES count_if(predict('calls', ROW(x, y, carrier)).prediction) AS n PATTERN (a) DEFINE a AS true) | select list of a subquery
+            SELECT count(*) OVER w FROM p WINDOW w AS (ORDER BY id ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING PATTERN (a) DEFINE a AS predict('calls', ROW(x, y, carrier)).prediction) | select list of a subquery
             CREATE MODEL stacked WITH (label = 'late') AS SELECT predict('calls', ROW(x, y, carrier)).prediction AS a, late FROM p | predict()
             CREATE MODEL stacked TRANSFORM (predict('calls', ROW(x, y, carrier)).prediction AS a, late) WITH (label = 'late') AS TABLE p | 'predict'
             """)

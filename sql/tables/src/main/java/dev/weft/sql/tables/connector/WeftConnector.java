@@ -22,6 +22,8 @@ import dev.weft.sql.tables.connector.write.Sinks;
 import dev.weft.sql.tables.connector.write.WriterRouting;
 import dev.weft.store.Store;
 import io.trino.spi.HostAddress;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.Connector;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorCapabilities;
@@ -34,7 +36,12 @@ import io.trino.spi.connector.ConnectorSplitManager;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.TableProcedureExecutionMode;
 import io.trino.spi.connector.TableProcedureMetadata;
+import io.trino.spi.function.BoundSignature;
+import io.trino.spi.function.FunctionDependencies;
+import io.trino.spi.function.FunctionId;
 import io.trino.spi.function.FunctionProvider;
+import io.trino.spi.function.InvocationConvention;
+import io.trino.spi.function.ScalarFunctionImplementation;
 import io.trino.spi.function.table.Argument;
 import io.trino.spi.function.table.ArgumentSpecification;
 import io.trino.spi.function.table.ConnectorTableFunction;
@@ -181,6 +188,18 @@ public final class WeftConnector implements Connector {
             public TableFunctionProcessorProvider getTableFunctionProcessorProvider(
                     ConnectorTableFunctionHandle handle) {
                 return handleResolver.function(handle).processorsFor(handle);
+            }
+
+            /** Only a call of a model that could not be planned as its table function gets here. */
+            @Override
+            public ScalarFunctionImplementation getScalarFunctionImplementation(
+                    FunctionId id,
+                    BoundSignature signature,
+                    FunctionDependencies dependencies,
+                    InvocationConvention convention) {
+                throw new TrinoException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "A model cannot be called in this place, such as a row pattern; call it in the select list of a subquery");
             }
         });
     }
