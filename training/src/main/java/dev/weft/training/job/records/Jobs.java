@@ -266,7 +266,7 @@ public final class Jobs {
             objection = objection.or(() -> Optional.of("The job was started with publish = false"));
         } else if (objection.isEmpty()) {
             edit.offer(result.orElseThrow().number());
-        } else if (job.isMeantToPublish()) {
+        } else if (job.isMeantToPublish() && !judgement.repeatsItsStart()) {
             result.ifPresent(version -> edit.withhold(version.number()));
         }
         put(

@@ -4,6 +4,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelOptions;
+import dev.weft.training.version.PartWriter;
 import dev.weft.training.version.Standing;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.Versions;
@@ -54,18 +55,29 @@ record Judgement(Optional<Version> result, Optional<String> objection) {
         return version.judged(standing -> counts.map(standing::counted).orElse(standing));
     }
 
-    /**
-     * A program without MINIMIZE may mean its state to stay. Keyed tables have no fingerprint without their moments; the standard
-     * network trains matrices along with them, which a program of the model's own need not.
-     */
+    /** Whether the result only repeats the trained weights that its job began with, and so is no worse to score than they were. */
+    boolean repeatsItsStart() {
+        return result.filter(version ->
+                        version.standing().unmoved() && version.origin().isEmpty() && !version.isUntrained())
+                .isPresent();
+    }
+
+    /** {@link Standing#weights} leaves out keyed tables, and whatever is named like the optimizer's state. A program may learn only in those. */
+    private static boolean isAllMeasured(Model model, Version version) {
+        return model.program().keyedTables().isEmpty()
+                && model.program().step(version.number()).state().keySet().stream()
+                        .allMatch(slot -> PartWriter.holdsWeights(slot)
+                                || model.optimizerState().contains(slot.family()));
+    }
+
+    /** A program without MINIMIZE may mean its state to stay. */
     private static boolean hasSameWeights(Model model, Version parent, Version version) {
         ModelOptions options = model.options();
         if (options.optimization().isEmpty()) {
             return false;
         }
         if (parent.standing().weights().isPresent()
-                && (options.network().isPresent()
-                        || model.program().keyedTables().isEmpty())) {
+                && (options.network().isPresent() || isAllMeasured(model, version))) {
             return parent.standing().weights().equals(version.standing().weights());
         }
         boolean halfAStep = options.optimization().get().provisional() && parent.number() / 2 == version.number() / 2;
