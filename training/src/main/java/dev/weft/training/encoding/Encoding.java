@@ -3,6 +3,7 @@ package dev.weft.training.encoding;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.training.encoding.Feature.Scaling;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -242,11 +243,13 @@ public record Encoding(
     /**
      * Takes over another encoding's features, so that weights which were learned under it can be used. It must be an
      * encoding of the same columns.
+     *
+     * @param anyOrder whether its features may come in another order, as they do after a refit
      */
-    public Encoding withFeaturesOf(Encoding other) {
-        if (!outline().equals(other.outline())) {
-            throw new EncodingException(
-                    "These weights were trained on %s, but the model has %s".formatted(other.outline(), outline()));
+    public Encoding withFeaturesOf(Encoding other, boolean anyOrder) {
+        if (!outline(anyOrder).equals(other.outline(anyOrder))) {
+            throw new EncodingException("These weights were trained on %s, but the model has %s"
+                    .formatted(other.outline(false), outline(false)));
         }
         // The weights predict the label in the units that they were trained in.
         Optional<PredictionTarget> scaled = target.map(ours -> ours instanceof PredictionTarget.Quantity
@@ -269,10 +272,13 @@ public record Encoding(
                 weightExponent);
     }
 
-    private List<String> outline() {
+    private List<String> outline(boolean anyOrder) {
         List<String> outline = new ArrayList<>();
         features.forEach(feature -> outline.add(
                 feature.column() + " " + feature.getClass().getSimpleName().toLowerCase(Locale.ROOT)));
+        if (anyOrder) {
+            Collections.sort(outline);
+        }
         embedded()
                 .forEach(feature -> outline.add(
                         "keys " + feature.column() + " " + feature.keyType().describe(feature.bag())));

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,6 +94,16 @@ public final class KeptLabel {
         }
         PredictionTarget both = grown(own.target().get(), other.target().get());
         return both instanceof PredictionTarget.Classes ? predicting(other, Optional.of(both)) : other;
+    }
+
+    /** An untrained model's encoding, with the classes of imported weights in their places, if those include all of its own. */
+    public static Encoding placedAsIn(Encoding imported, Encoding own) {
+        return imported.target().orElse(null) instanceof PredictionTarget.Classes theirs
+                        && own.target().orElse(null) instanceof PredictionTarget.Classes ours
+                        && !theirs.values().equals(ours.values())
+                        && Set.copyOf(theirs.values()).containsAll(ours.values())
+                ? alignedWith(imported, own)
+                : own;
     }
 
     /** Where each class was, unless all are where they were. */

@@ -129,6 +129,24 @@ final class VerdictsTest {
     }
 
     @Test
+    void aRefittedVersionIsImportedByAModelOfItsOwnDefinition(@TempDir Path folder) {
+        train("seed = 1", "id, x, CAST(IF(id % 9 = 0, 'gone', IF(y, 'late', 'on time')) AS varchar) AS y");
+        sql.execute(
+                "CREATE OR REPLACE TABLE nights AS SELECT id, sin(3 * id) AS z, x, IF(y = 'gone', 'early', y) AS y FROM nights");
+        sql.run("ALTER MODEL judged REFIT");
+        sql.run("TRAIN MODEL judged FOR 20 ITERATIONS");
+        String file = folder.resolve("refitted.safetensors").toString();
+        LocalCluster.shared().weft("export", "judged", file).orThrow();
+        sql.run(((String) sql.value("SHOW CREATE MODEL judged"))
+                .replaceFirst("MODEL \\S+", "OR REPLACE MODEL judged_copy"));
+        LocalCluster.shared().weft("import", "judged_copy", file).orThrow();
+
+        String scores = "SELECT prediction, probabilities FROM TABLE(predict('%s', TABLE(nights))) ORDER BY id";
+        assertThat(sql.rows(scores.formatted("judged_copy"))).isEqualTo(sql.rows(scores.formatted("judged")));
+        assertPublished("TRAIN MODEL judged_copy FOR 1 ITERATION", true);
+    }
+
+    @Test
     void aJobThatOnlyRestoresItsBestVersionGoesByTheCountsOfThat() {
         train("holdout = 0.3, validate_every = 20, min_delta = 9", "id, x, CAST(IF(y, 'a', 'b') AS varchar) AS y");
         sql.execute("ALTER MODEL judged SET (patience = 1)");
@@ -264,10 +282,23 @@ final class VerdictsTest {
     void aJobAfterTheRateHasDecayedToNothingIsWithheld(String optimizer) {
         train("optimizer = '%s', decay_iterations = 50, decay_to = 0".formatted(optimizer), "id, x, y");
         assertThat(nextObjection()).contains("moved no weight");
+        assertThat(sql.value("SELECT predict('judged', ROW(0.5 AS x)).model_version"))
+                .isEqualTo(400L);
         sql.run("ALTER MODEL judged REFIT AS SELECT *, cos(id) AS noise FROM nights");
         assertThat(row(sql, "TRAIN MODEL judged FOR 9 ITERATIONS WITH (commit_every = 2)")
                         .toString())
                 .contains("moved no weight");
+    }
+
+    @Test
+    void aJobThatMovesNoWeightLeavesABadNightWithheld() {
+        train("holdout = 0.3", "id, x, y");
+        sql.execute("UPDATE nights SET y = NOT y");
+        assertPublished("TRAIN MODEL judged TO VERSION 200", false);
+        sql.execute("ALTER MODEL judged SET (learning_rate = 0)");
+        assertThat(nextObjection()).contains("moved no weight");
+        assertThatThrownBy(() -> sql.run("SELECT predict('judged', ROW(0.5 AS x))"))
+                .hasMessageContaining("withheld");
     }
 
     @Test

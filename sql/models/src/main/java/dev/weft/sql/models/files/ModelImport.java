@@ -28,6 +28,7 @@ import dev.weft.training.job.publish.VersionGate;
 import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Provenance;
+import dev.weft.training.reshaping.KeptLabel;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.Reading;
 import dev.weft.training.version.BlockShape;
@@ -167,7 +168,10 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
      * they were trained with.
      */
     private Model withEncoding(Model model, Encoding theirs, Lease lease) {
-        Encoding encoding = model.encoding(store).withFeaturesOf(theirs);
+        // Only the standard network is indifferent to the order of its inputs and classes.
+        boolean anyOrder = model.options().network().isPresent();
+        Encoding ours = model.encoding(store);
+        Encoding encoding = (anyOrder ? KeptLabel.placedAsIn(theirs, ours) : ours).withFeaturesOf(theirs, anyOrder);
         Model.Inputs inputs =
                 Model.Inputs.write(encoding, model.inputs().scanCoreSeconds(), model.options(), store, lease);
         return new Model(model.name(), model.id(), model.createdAt(), model.definition(), inputs);
