@@ -13,12 +13,4 @@
 
 **Fix.** It ends as every stalled job does: without an error, at the model's last version. `not_published_because` names the fault, the best trial and its version, and `system.trials` keeps that trial's options. The same holds ten minutes after an interval.
 
-**Cost.** The trial's weights are still let go, and must be trained again. No commit can keep them:
-
-| Option | Against it |
-|---|---|
-| Wait for the holders | A stalled job must stop at once, and the model would be locked for as long as they are away |
-| Commit the trial, and the model's own version after it unread | Its copies are not counted, which is [X3](stopped-search-committed-one-copy.md). If the holders never return, a copy cannot be computed again, while the original can |
-| Commit the trial alone | A fault would make the model go on from weights that nothing has judged |
-
-Keeping the trial outside the model until the nodes are back would need a statement that takes it up. That was not built.
+**Cost.** The trial's weights are still let go, which is [an open bug](stop-during-an-outage-lets-go-of-the-best-trial.md).

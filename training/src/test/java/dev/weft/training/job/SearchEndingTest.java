@@ -8,6 +8,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.membership.Member;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.FileRef;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Searches;
@@ -93,10 +94,25 @@ final class SearchEndingTest {
         assertThat(ending.error()).as("the error of the stopped search").isEmpty();
         assertThat(ending.version()).contains(own);
         assertThat(ending.unpublishedBecause().orElseThrow())
-                .contains("Trial 1 was the best", "VERSION 5")
+                .contains("Trial 1 was the best", "VERSION 5", "SHOW CREATE MODEL")
                 .doesNotContain("retried");
         assertThat(staged.job().search().orElseThrow().leader().flatMap(Trial::best))
                 .contains(new Trial.Score(5, 0.3f, "0.3"));
+    }
+
+    @Test
+    @KnownBug(value = "stop-during-an-outage-lets-go-of-the-best-trial", failsWith = "the files that the catalog keeps")
+    void aStopDuringAnOutageKeepsTheBestTrialsWeights() throws Exception {
+        staged.train(0.4f);
+        Version best = staged.search(UNTIMED, 0.3f).getFirst();
+        staged.nodes.stream().skip(1).forEach(ClusterNode::close);
+        staged.stop();
+        staged.drive(1000);
+        staged.awaitEnd();
+
+        assertThat(staged.now().scan("").stream().flatMap(entry -> entry.roots().stream()))
+                .as("the files that the catalog keeps")
+                .contains(best.manifest().toString());
     }
 
     @Test

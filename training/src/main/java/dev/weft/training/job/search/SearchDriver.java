@@ -209,7 +209,7 @@ public final class SearchDriver implements AutoCloseable {
                 .flatMap(Job::search)
                 .flatMap(Search::leader)
                 .map(best ->
-                        ". Trial %d was the best; a new model with its options in system.trials, trained TO VERSION %d on the same rows, gets its weights"
+                        ". Trial %d was the best; a new model with the options of SHOW CREATE MODEL, and the trial's from system.trials in their place, trained TO VERSION %d on the same rows, gets its weights"
                                 .formatted(
                                         best.number(), best.best().orElseThrow().version()))
                 .orElse("");
