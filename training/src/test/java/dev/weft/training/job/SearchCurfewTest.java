@@ -4,22 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.cluster.base.ProgressWatch.Reading;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.job.control.Diagnosis;
+import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.job.search.SearchDriver;
+import dev.weft.training.version.Version;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What {@code JobEndingTest} asks of a job, in the states that a search has of its own. Its trials are ordinary jobs. */
@@ -29,6 +36,29 @@ final class SearchCurfewTest {
     enum State {
         SAMPLING,
         JUDGING
+    }
+
+    /** The jobs that a search waits for. */
+    enum Awaited {
+        A_TRIAL,
+        THE_REPEAT_OF_THE_LEADER,
+        THE_REPLAY_OF_THE_MODEL;
+
+        Job reachedIn(StagedModel staged) throws InterruptedException {
+            var days = new TrainRequest.For(Duration.ofHours(100));
+            switch (this) {
+                case A_TRIAL -> staged.beginSearch(days, 1);
+                case THE_REPEAT_OF_THE_LEADER ->
+                    staged.lose(staged.search(days, 0.3f).getFirst());
+                case THE_REPLAY_OF_THE_MODEL -> {
+                    Version own = staged.train(0.3f);
+                    staged.search(days, 0.5f);
+                    staged.lose(own);
+                }
+            }
+            staged.drive(2000);
+            return staged.awaitJobOfSearch();
+        }
     }
 
     private final CountDownLatch cancelled = new CountDownLatch(1);
@@ -98,6 +128,128 @@ final class SearchCurfewTest {
         assertThatItEndsWithWhatItHas(state);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aSearchGoesOnOnceAFaultHasPassed(State state) throws InterruptedException {
+        var failures = new AtomicInteger();
+        drive(state, UNTIMED, () -> {
+            if (failures.incrementAndGet() <= Diagnosis.RECURRENCES_MAX + 1) {
+                throw new ClusterException("a node is down");
+            }
+        });
+        if (state == State.SAMPLING) {
+            staged.endAt(staged.awaitJobOfSearch(), 10, 0.5f);
+        }
+        assertThat(staged.awaitEnd().published()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5", "false, 600"})
+    void aJudgingThatWaitsOutAFaultIsGivenUpByASearchThatMustEnd(boolean stopped, long seconds)
+            throws InterruptedException {
+        judgeWhileItMustEnd(stopped, seconds, () -> {
+            throw new ClusterException("a node is down");
+        });
+        assertThatItEndsWithWhatItHas(State.JUDGING);
+        assertThat(secondsPassed()).isGreaterThanOrEqualTo(seconds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 15", "false, 600"})
+    void aSearchThatMustEndDuringALongScanForHeldOutRowsKeepsItsTrial(boolean stopped, long seconds)
+            throws InterruptedException {
+        judgeWhileItMustEnd(stopped, seconds, () -> workForEver(() -> Reading.ofQuery(System.nanoTime(), "rows")));
+        assertThatItEndsWithWhatItHas(State.JUDGING);
+        assertThat(secondsPassed()).isGreaterThanOrEqualTo(seconds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 15", "false, 600"})
+    void scoringThatGetsOnIsWaitedForLongerThanAnyScan(boolean stopped, long seconds) throws InterruptedException {
+        judgeWhileItMustEnd(stopped, seconds, () -> {
+            try (var _ = ProgressWatch.follow(() -> new Reading(System.nanoTime(), "scores", false))) {
+                staged.clock.sleep(Duration.ofSeconds(2 * seconds));
+            } catch (InterruptedException _) {
+                throw new CancellationException();
+            }
+        });
+        assertThat(staged.awaitEnd().published()).isTrue();
+    }
+
+    @Test
+    void aStopDoesNotWaitForScoringThatStandsStill() throws InterruptedException {
+        judgeWhileItMustEnd(true, 20, () -> workForEver(() -> new Reading(0, "scores", false)));
+        assertThatItEndsWithWhatItHas(State.JUDGING);
+    }
+
+    /** The job of its own is stopped as any job is, and the search waits for its last commit however long that takes. */
+    @ParameterizedTest
+    @EnumSource
+    void aStopIsHandedOnAndLosesNothing(Awaited awaited) throws InterruptedException {
+        Job job = awaited.reachedIn(staged);
+        staged.stop();
+        staged.await(() -> staged.jobsOfSearch().getLast().stopping());
+        staged.clock.sleep(Duration.ofMinutes(15));
+        assertThat(staged.job().isActive()).isTrue();
+
+        if (awaited == Awaited.THE_REPLAY_OF_THE_MODEL) {
+            staged.computeAgain(job, staged.latest());
+        } else {
+            staged.endAt(job, 5, 0.3f);
+        }
+        assertThat(staged.awaitEnd().error()).isEmpty();
+        assertThat(staged.latest().fingerprint()).isEqualTo("0.3");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theEndOfItsIntervalBindsEveryJobOfASearch(Awaited awaited) throws InterruptedException {
+        Job job = awaited.reachedIn(staged);
+        assertThat(job.terms().deadline().orElseThrow())
+                .isBeforeOrEqualTo(staged.job().terms().deadline().orElseThrow());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theFailureOfItsOnlyJobFailsASearch(Awaited awaited) throws InterruptedException {
+        staged.end(awaited.reachedIn(staged), Optional.of("the source is lost"));
+        assertThat(staged.awaitEnd().error()).get().asString().contains("the source is lost");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theStallOfItsOnlyJobIsNamed(Awaited awaited) throws InterruptedException {
+        Job job = awaited.reachedIn(staged);
+        String stall = "node 0 makes no progress in saving a version";
+        assertThat(staged.drive(1)
+                        .status(Map.of(job.id(), JobStatus.stalled(stall)))
+                        .stalledBecause())
+                .contains(stall);
+    }
+
+    @Test
+    void aShortIntervalTrainsAllTheSame() throws InterruptedException {
+        staged.beginSearch(new TrainRequest.For(Duration.ofMinutes(-1)), 1);
+        staged.noteHeldOutRows();
+        staged.drive(1);
+        staged.endAt(staged.awaitJobOfSearch(), 1, 0.5f);
+        assertThat(staged.awaitEnd().published()).isTrue();
+    }
+
+    /** @param seconds of the search's clock, which are to pass in about one */
+    private void judgeWhileItMustEnd(boolean stopped, long seconds, Runnable work) {
+        staged.search(stopped ? UNTIMED : new TrainRequest.For(Duration.ofMinutes(-1)), 0.5f);
+        if (stopped) {
+            staged.stop();
+        }
+        staged.whileJudging = work;
+        staged.drive(Math.toIntExact(seconds));
+    }
+
+    private long secondsPassed() {
+        return TimeUnit.NANOSECONDS.toSeconds(staged.clock.nanos());
+    }
+
     private SearchDriver drive(State state, TrainRequest.Extent extent, Runnable work) {
         if (state == State.SAMPLING) {
             staged.beginSearch(extent, 1);
@@ -110,7 +262,11 @@ final class SearchCurfewTest {
     }
 
     private void scanForEver() {
-        try (var _ = ProgressWatch.follow(() -> ProgressWatch.Reading.ofQuery(0, "rows"))) {
+        workForEver(() -> Reading.ofQuery(0, "rows"));
+    }
+
+    private void workForEver(Supplier<Reading> progress) {
+        try (var _ = ProgressWatch.follow(progress)) {
             cancelled.await();
         } catch (InterruptedException _) {
             cancelled.countDown();

@@ -96,6 +96,9 @@ final class StagedModel implements Validator, AutoCloseable {
     volatile Runnable whileJudging = () -> {};
     volatile Consumer<Version> whileScoring = _ -> {};
 
+    /** That of the latest driver. */
+    volatile Clock clock = Clock.SYSTEM;
+
     private final Path directory;
     private final List<Store> stores;
     private final OpenLease open;
@@ -162,7 +165,7 @@ final class StagedModel implements Validator, AutoCloseable {
     /** Begins a search, and takes its trials through the first round, to version 5 and the given losses. */
     List<Version> search(TrainRequest.Extent extent, float... losses) {
         beginSearch(extent, losses.length);
-        update(snapshot -> Searches.noteHeldOut(snapshot, job(), rows).build());
+        noteHeldOutRows();
         while (jobsOfSearch().size() < losses.length) {
             update(snapshot -> Searches.next(snapshot, job(), Instant.now(), UnaryOperator.identity())
                     .orElseThrow());
@@ -170,6 +173,10 @@ final class StagedModel implements Validator, AutoCloseable {
         return jobsOfSearch().stream()
                 .map(trial -> endAt(trial, 5, losses[trial.trial().orElseThrow().number() - 1]))
                 .toList();
+    }
+
+    void noteHeldOutRows() {
+        update(snapshot -> Searches.noteHeldOut(snapshot, job(), rows).build());
     }
 
     Version endAt(Job job, long number, float loss) {
@@ -244,6 +251,7 @@ final class StagedModel implements Validator, AutoCloseable {
                 Clock.SYSTEM.sleep(duration.dividedBy(pace));
             }
         };
+        clock = fast;
         ClusterNode hurried = Reflection.newProxy(
                 ClusterNode.class,
                 (_, method, arguments) -> method.getName().equals("clock") ? fast : method.invoke(gateway, arguments));
@@ -273,7 +281,7 @@ final class StagedModel implements Validator, AutoCloseable {
         return jobsOfSearch().getLast();
     }
 
-    private void await(BooleanSupplier condition) throws InterruptedException {
+    void await(BooleanSupplier condition) throws InterruptedException {
         var changes = new Semaphore(0);
         try (Registration _ = gateway.catalog().onChange(_ -> changes.release())) {
             var deadline = Deadline.after(Duration.ofSeconds(30));
@@ -329,7 +337,7 @@ final class StagedModel implements Validator, AutoCloseable {
         return gateway.catalog().snapshot();
     }
 
-    private List<Job> jobsOfSearch() {
+    List<Job> jobsOfSearch() {
         return Searches.jobsOf(now(), job());
     }
 
