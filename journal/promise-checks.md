@@ -434,12 +434,12 @@ Nobody has followed these leads:
 - If two branches each have a confirmed entry that the other lacks, `Survivors.of` has no contenders and refuses nothing.
 - If all indexes of a target are damaged, another cluster's backup may need no `--replace`. An expiry does not check the files of the backups that it keeps.
 - `BackupContents` looks for a lost version only in the latest sound backup.
-- `predict` in the `DEFINE` of `MATCH_RECOGNIZE` threw an `UnsupportedOperationException`.
-- A refitted model's export was refused by a model made from its own `SHOW CREATE MODEL`.
 - Of two CSV files that were joined, the second's header, in another order, was loaded as a row.
 - Draining a dead gateway and starting its successor took 132 and 141 s.
 
 The finds on accounts, and three more from an independent test of the views' fix, have [their files](bugs/README.md).
 
-A second reader found the suite's stand-in for H5 weaker than the script, and that for B21 narrower. `WarmUpTest` no longer checks a node's minute. That reading left three leads: nothing deletes the records of `SetBack`,
-`Redefinition.rowsDrawnAgain` swallows a passing fault, and nobody has checked that no kernel holds its `Scratch` across a second `take`.
+A second reader found the suite's stand-in for H5 weaker than the script, and that for B21 narrower. `WarmUpTest` no longer checks a node's minute. That reading left one lead: nothing deletes the records of `SetBack`.
+
+Three leads on models were bugs: [a call in a row pattern](bugs/predict-in-a-row-pattern-got-an-internal-error.md), [a refitted export](bugs/refitted-export-was-refused-by-its-own-definition.md) and [a swallowed fault](bugs/refit-took-a-fault-for-other-rows.md).
+A fourth was none: by reading, no kernel holds its `Scratch` across a second `take`. Each of the 19 is private to one class, which takes it again only when it is done with the last, or always takes the same size.
