@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -50,7 +51,11 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
             Function<String, InternalQuery> statement,
             String sql,
             InternalQueries.Description description,
-            Map<String, Column> columns) {}
+            Map<String, Column> columns) {
+        String typeOf(String name) {
+            return Objects.requireNonNull(columns.get(name)).type;
+        }
+    }
 
     /**
      * It takes a scan of each query, if any formula differs.
@@ -125,11 +130,11 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
                 .map(use -> use.name().toString())
                 .toList());
         Function<String, String> value = name -> {
-            String type = before.columns.get(name).type;
+            String type = before.typeOf(name);
             return "TRY_CAST(%s AS %s)"
                     .formatted(
                             SourceStatements.quoted(name),
-                            FittedTypes.readsAs(after.columns.get(name).type, type) ? type : "varchar");
+                            FittedTypes.readsAs(after.typeOf(name), type) ? type : "varchar");
         };
         // Values that have only changed places are other values too, so each is summed with the rest of its row.
         String rest = Stream.concat(
