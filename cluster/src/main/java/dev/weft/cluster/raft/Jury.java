@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The workers whom the only gateway hears before it answers, so that it cannot answer from a past to which it was resumed or
- * put back. They are five, so that any two may fail, or none. See journal/losses-without-a-fix.md.
+ * put back. They are five, so that any two may fail, or all of three, so that any one may. Among four there is none, since
+ * any two must do. See journal/losses-without-a-fix.md.
  *
  * @param outgoing the seats before a change, which count too until they have heard of it
  */
@@ -25,6 +26,7 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
     static final Jury NONE = new Jury(Set.of(), Set.of());
 
     private static final int SEATS = 5;
+    private static final int SEATS_MIN = 3;
 
     record Juror(String id, Address address) implements Peer {
         static Juror of(Member member) {
@@ -78,7 +80,7 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                 .distinct()
                 .limit(SEATS)
                 .collect(toUnmodifiableSet());
-        Jury changed = new Jury(wanted.size() == SEATS ? wanted : Set.of(), seats);
+        Jury changed = new Jury(wanted.size() == SEATS ? wanted : smallAmong(members), seats);
         Map<Juror, Boolean> expected = changed.all().stream()
                 .filter(juror -> alive.stream()
                         .anyMatch(one ->
@@ -87,5 +89,14 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                         juror -> juror,
                         juror -> alive.stream().anyMatch(one -> one.id().equals(juror.id))));
         return !changed.seats.equals(seats) && changed.isSatisfiedBy(expected) ? changed : this;
+    }
+
+    /** All of three workers, unless two share a rack or a machine that the gateway is not in, whose loss would stop it. */
+    private static Set<Juror> smallAmong(List<Member> members) {
+        List<Member> workers = members.stream().filter(Panel::maySit).toList();
+        List<Member> gateways = members.stream().filter(Member::gateway).toList();
+        boolean fits = workers.size() == SEATS_MIN
+                && Panel.gatewaysLostWithMostOf(workers, gateways).allMatch(lost -> lost > 0);
+        return fits ? workers.stream().map(Juror::of).collect(toUnmodifiableSet()) : Set.of();
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -78,15 +79,23 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
 
     /** How many racks and machines have most of these seats and a minority of the gateways, so that their loss would stop the rest. */
     private static long exposure(List<Member> seated, List<Member> gateways) {
-        return Stream.<Function<Member, String>>of(Member::rack, Member::machine)
-                .filter(place -> seated.stream().map(place).anyMatch(name -> {
-                    long votes =
-                            gateways.stream().map(place).filter(name::equals).count();
-                    return votes > 0
-                            && votes <= gateways.size() / 2
-                            && seated.stream().map(place).filter(name::equals).count() > seated.size() / 2;
-                }))
+        return gatewaysLostWithMostOf(seated, gateways)
+                .filter(lost -> lost > 0 && lost <= gateways.size() / 2)
                 .count();
+    }
+
+    /** For each rack and each machine that has most of these seats, how many of the gateways it has. */
+    static LongStream gatewaysLostWithMostOf(List<Member> seated, List<Member> gateways) {
+        return Stream.<Function<Member, String>>of(Member::rack, Member::machine)
+                .flatMapToLong(place -> seated.stream()
+                        .map(place)
+                        .distinct()
+                        .filter(name ->
+                                seated.stream().map(place).filter(name::equals).count() > seated.size() / 2)
+                        .mapToLong(name -> gateways.stream()
+                                .map(place)
+                                .filter(name::equals)
+                                .count()));
     }
 
     static boolean maySit(Member member) {

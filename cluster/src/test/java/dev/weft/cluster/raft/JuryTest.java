@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class JuryTest {
     private static final Jury FIRST = Jury.NONE.next(workers("abcde"), workers("abcde"), _ -> true);
@@ -17,6 +20,30 @@ final class JuryTest {
     @Test
     void fourWorkersMakeNone() {
         assertThat(Jury.NONE.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(Jury.NONE);
+    }
+
+    /** The first rack and machine are the gateway's, and the others are the workers'. */
+    @ParameterizedTest
+    @CsvSource({"1111,1234,3", "1123,1234,3", "1112,1112,3", "1234,1234,3", "1122,1234,0", "1222,1234,0", "1111,1223,0"
+    })
+    void threeWorkersMakeOneUnlessTwoWouldFailWithoutTheGateway(String racks, String machines, int seats) {
+        List<Member> members = IntStream.range(0, 4)
+                .mapToObj(node -> new Member(
+                        "n" + node,
+                        new Address("n" + node, 1),
+                        machines.substring(node, node + 1),
+                        racks.substring(node, node + 1),
+                        node == 0,
+                        true,
+                        1,
+                        1,
+                        Member.State.ACTIVE))
+                .toList();
+        Jury jury = Jury.NONE.next(members, members, _ -> true);
+        assertThat(jury.seats()).hasSize(seats);
+        assertThat(jury.next(members, members.subList(0, 3), _ -> true))
+                .as("after a death")
+                .isEqualTo(jury);
     }
 
     @Test

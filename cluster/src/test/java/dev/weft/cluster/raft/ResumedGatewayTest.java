@@ -160,6 +160,22 @@ final class ResumedGatewayTest {
         assertThat(awaitRead(only)).isEqualTo("new");
     }
 
+    @Test
+    void theOnlyGatewayAnswersOnlyWhatTwoOfThreeWorkersRemember() throws IOException {
+        Address only = startAlone(3);
+        cutOff.add(new Address("w0", 1));
+        put(only, "new");
+        long revision = catalogs.get(only).latest().get("key").orElseThrow().revision();
+        for (String worker : List.of("w1", "w2")) {
+            assertThat(Files.readString(root.resolve(worker))).contains("\"revision\":" + revision);
+        }
+
+        cutOff.add(new Address("w1", 1));
+        assertThat(read(only)).contains("w0:1, w1:1 are absent, which witness for the only gateway");
+        cutOff.remove(new Address("w0", 1));
+        assertThat(awaitRead(only)).isEqualTo("new");
+    }
+
     /** A change that is sent again and again meanwhile must not erase the reason, which a recovery needs too. */
     @Test
     void everyReaderIsToldWhichWitnessesAreSilent() {
@@ -249,15 +265,21 @@ final class ResumedGatewayTest {
     }
 
     private Address startAlone() {
+        return startAlone(5);
+    }
+
+    private Address startAlone(int workerCount) {
         Address only = new Address("g", 1);
         Node node = connect(only);
         RaftCatalog catalog =
                 new RaftCatalog(root.resolve("raft"), only, List.of(only), () -> "", node, node, Runnable::run);
         catalogs.put(only, catalog);
-        living = workers(5);
+        living = workers(workerCount);
         put(only, "old");
-        catalog.update(snapshot ->
-                Transaction.on(snapshot).put(RaftCatalog.CLUSTER_KEY, "ours").build());
+        catalog.update(snapshot -> Transaction.on(snapshot)
+                .put(RaftCatalog.CLUSTER_KEY, "ours")
+                .put(Member.key("g"), new Member("g", only, "g", "", true, true, 1, 1, Member.State.ACTIVE))
+                .build());
         for (Member worker : living) {
             Witness witness = new Witness(
                     workersDisk.at(root.resolve(worker.id())),
@@ -272,7 +294,7 @@ final class ResumedGatewayTest {
         admitTheWorkers(only);
         parts.add(catalog.keepWitnesses(() -> living, _ -> true));
         parts.add(catalog::close);
-        await("the jury", () -> Jury.in(catalog.latest()).seats().size() == 5);
+        await("the jury", () -> Jury.in(catalog.latest()).seats().size() == workerCount);
         return only;
     }
 

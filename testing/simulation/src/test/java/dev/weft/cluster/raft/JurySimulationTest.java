@@ -3,9 +3,11 @@ package dev.weft.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Jury.Juror;
 import dev.weft.cluster.raft.ModelJuror.State;
 import dev.weft.cluster.raft.Witness.Oath;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The product's {@link Jury} and {@link JuryRound} beside a gateway that is resumed again and again. A round takes no time here. */
@@ -23,6 +26,12 @@ final class JurySimulationTest {
     void theOnlyGatewayNeverAnswersFromItsPastAndServesWithoutAnyTwoWorkers() {
         assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).run()))
                 .containsKey("answered");
+    }
+
+    @Test
+    void norDoesItBesideThreeWorkersAndItServesWithoutAnyOneOrAnyOtherRack() {
+        assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).runAmongFew()))
+                .containsKeys("resumed under 3 seats", "resumed under 5 seats");
     }
 
     @Test
@@ -36,6 +45,9 @@ final class JurySimulationTest {
 
         /** The disks of so many workers may fail or be lost. A jury survives no more. */
         private static final int FRAIL = 2;
+
+        private static final Member GATEWAY =
+                new Member("g", new Address("g", 1), "g", "r0", true, true, 1, 1, Member.State.ACTIVE);
 
         private final Random random;
         private final boolean awaitsSyncs;
@@ -61,16 +73,50 @@ final class JurySimulationTest {
                 strike(workers.get(random.nextInt(workers.size())), workers.get(random.nextInt(FRAIL)));
                 tick();
             }
+            heal();
+            serveWithout(List.of(anyOf(workers), anyOf(workers)));
+            return events;
+        }
+
+        /** Three workers stay, of which one is frail, and two more come and go. */
+        Map<String, Integer> runAmongFew() {
+            List<ModelJuror> staying = workers.subList(0, 3);
+            List<ModelJuror> passing = workers.subList(3, 5);
+            workers.subList(3, workers.size()).forEach(worker -> worker.drains = true);
+            for (int tick = 0; tick < TICKS; tick++) {
+                strike(anyOf(workers.subList(0, 5)), staying.getFirst());
+                if (random.nextInt(60) == 0) {
+                    anyOf(passing).drains ^= true;
+                }
+                tick();
+            }
+            passing.forEach(worker -> worker.drains = true);
+            heal();
+            serveWithout(List.of(anyOf(staying)));
+            heal();
+            serveWithout(
+                    staying.stream().filter(worker -> worker.rack.equals("r1")).toList());
+            passing.getFirst().drains = false;
+            heal();
+            serveWithout(List.of(anyOf(staying), anyOf(staying)));
+            return events;
+        }
+
+        private ModelJuror anyOf(List<ModelJuror> some) {
+            return some.get(random.nextInt(some.size()));
+        }
+
+        private void heal() {
             for (ModelJuror worker : workers) {
                 worker.restart();
                 worker.diskFails = false;
             }
             awaitService();
-            for (int lost = 0; lost < 2; lost++) {
-                workers.get(random.nextInt(workers.size())).up = false;
-            }
+        }
+
+        private void serveWithout(List<ModelJuror> lost) {
+            lost.forEach(worker -> worker.up = false);
             awaitService();
-            return events;
         }
 
         private void strike(ModelJuror any, ModelJuror frail) {
@@ -80,14 +126,25 @@ final class JurySimulationTest {
                 case 3, 4 -> any.syncTicks = random.nextInt(8);
                 case 5 -> frail.diskFails = random.nextBoolean();
                 case 6 -> frail.loseDisk();
-                case 7 -> snapshot = confirmed.jury().equals(Jury.NONE) ? List.of() : List.copyOf(history);
+                case 7 -> snapshot = isGuarded() ? List.copyOf(history) : List.of();
                 case 8 -> resume();
                 default -> {}
             }
         }
 
+        /** Whether a jury has been seated, and none has been dismissed since the last confirmed change. */
+        private boolean isGuarded() {
+            return Stream.concat(Stream.of(confirmed), history.stream().skip(confirmed.revision()))
+                    .noneMatch(state -> state.jury().seats().isEmpty());
+        }
+
         private void resume() {
             if (!snapshot.isEmpty()) {
+                events.merge(
+                        "resumed under %d seats"
+                                .formatted(snapshot.getLast().jury().seats().size()),
+                        1,
+                        Integer::sum);
                 history = new ArrayList<>(snapshot);
                 for (ModelJuror worker : workers) {
                     worker.restart();
@@ -130,7 +187,8 @@ final class JurySimulationTest {
 
         private void keep(Jury jury) {
             Jury next = jury.next(
-                    workers.stream().map(ModelJuror::member).toList(),
+                    Stream.concat(Stream.of(GATEWAY), workers.stream().map(ModelJuror::member))
+                            .toList(),
                     workers.stream()
                             .filter(ModelNode::runs)
                             .map(ModelJuror::member)

@@ -15,6 +15,7 @@ final class ModelJuror extends ModelNode {
     State seen = State.EMPTY;
     int syncTicks;
     boolean diskFails;
+    boolean drains;
     private State saved = State.EMPTY;
     private State writing = State.EMPTY;
     private int ticksLeft;
@@ -25,7 +26,16 @@ final class ModelJuror extends ModelNode {
     }
 
     Member member() {
-        return new Member(id, address, address.host(), rack, false, true, 1, 1, Member.State.ACTIVE);
+        return new Member(
+                id,
+                address,
+                address.host(),
+                rack,
+                false,
+                true,
+                1,
+                1,
+                drains ? Member.State.DRAINING : Member.State.ACTIVE);
     }
 
     void tick() {
