@@ -14,15 +14,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** No version is committed while half of the nodes are away, and an imported one must not seem to have been. */
+/**
+ * No version is committed while half of the nodes are away, and an imported one must not seem to have been. Those are a gateway of
+ * three and the worker, without which the catalog goes on.
+ */
 final class ImportWithoutMajorityTest {
     @Test
     void anImportThatWaitedForTheMajorityIsDatedAfterIt(@TempDir Path folder) {
-        try (LocalCluster cluster = LocalCluster.of(4)
-                        .gateways(1)
-                        .threads(1)
-                        .memory("1536M")
-                        .start();
+        try (LocalCluster cluster =
+                        LocalCluster.of(4).threads(1).memory("1536M").start();
                 Sql sql = cluster.connect()) {
             String create =
                     "CREATE MODEL %s WITH (label = 'odd', hidden = ARRAY[2]) AS SELECT n, n %% 2 odd FROM UNNEST(sequence(1, 9)) t(n)";
