@@ -64,12 +64,18 @@ final class StoreLedger {
         return owed;
     }
 
-    /** The files that are owed, and those still there that will be once a pin's snapshot reaches its slow or paused node. */
+    /**
+     * The files that are owed, and those still there that will be once a pin's snapshot reaches its slow or paused node, or a
+     * late transaction reaches the gateways.
+     */
     Set<FileRef> owedNowOrSoon() {
         Set<FileRef> files = owed();
-        world.nodes.stream()
-                .filter(Node::running)
-                .flatMap(node -> node.boot.awaitedByPins.stream())
+        Stream<Snapshot> pinned =
+                world.nodes.stream().filter(Node::running).flatMap(node -> node.boot.awaitedByPins.stream());
+        Stream<Snapshot> written = world.undecided.stream()
+                .filter(late -> late.conditions().stream().allMatch(condition -> condition.holdsIn(world.truth())))
+                .map(late -> late.applyTo(Snapshot.EMPTY, 1));
+        Stream.concat(pinned, written)
                 .flatMap(snapshot -> reachable(snapshot).stream())
                 .filter(file -> !safeCopies(file).isEmpty())
                 .forEach(files::add);

@@ -143,7 +143,8 @@ final class StoreSaboteur {
             case KILL -> restart(node, secondsMax, false);
             case POWER_LOSS -> restart(node, secondsMax, true);
             case POWER_LOSS_EVERYWHERE -> world.nodes.forEach(each -> restart(each, 10, true));
-            case PAUSE -> node.boot.life.pausedUntil = world.within(secondsMax);
+            // A pause cannot be cut short, since the threads that have met it sleep until its end.
+            case PAUSE -> node.boot.life.pausedUntil = Math.max(node.boot.life.pausedUntil, world.within(secondsMax));
             case PARTITION -> node.cutOffUntil = world.within(secondsMax);
             case ONE_WAY_PARTITION -> node.deafUntil = world.within(secondsMax);
             case NEW_LEADER -> {
