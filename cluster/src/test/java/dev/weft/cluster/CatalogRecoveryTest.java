@@ -69,6 +69,35 @@ final class CatalogRecoveryTest {
         assertThat(cluster.recoveryFailure()).startsWith("Nothing was recovered");
     }
 
+    /** All gateways were put back and went on. One then gets its newer disk again, on which the history is the shorter. */
+    @Test
+    void aRecoveryChoosesNeitherOfTwoConfirmedHistories() throws IOException {
+        start(3, 0);
+        cluster.stop(0, 1, 2);
+        for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.backUp(gateway);
+        }
+        cluster.start(0, 1, 2);
+        cluster.put(0, "key", "second");
+        cluster.get(0, "key");
+        cluster.stop(0, 1, 2);
+        TestCluster.copy(cluster.directory(0), root.resolve("newer"));
+        for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.restore(gateway);
+        }
+        cluster.start(0, 1, 2);
+        cluster.count(1, 30);
+        cluster.stop(0, 1, 2);
+        cluster.start(0, 1, 2);
+        cluster.stop(0);
+        cluster.wipe(0);
+        TestCluster.copy(root.resolve("newer"), cluster.directory(0));
+        cluster.withhold((to, _) -> to == 0);
+        cluster.launch(0);
+
+        await("the refusal", () -> cluster.recoveryFailure().contains("has parted from"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"cut off", "stopped"})
     void aGatewayThatMissedARecoveryNeverShowsItsHistoryAndRejoins(String absence) throws IOException {

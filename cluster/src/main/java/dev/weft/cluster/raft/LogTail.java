@@ -4,15 +4,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The end of a log, from its last known commit on. Only there can it have parted from another without anyone knowing. */
+/**
+ * The end of a log, from its last known commit on, and its entries at the last commits of other logs. Only there can it show
+ * that it has parted from those.
+ */
 record LogTail(List<EntryId> entries) implements History {
-    static LogTail of(History log, long committed) {
+    static LogTail of(History log, long committed, List<Long> othersCommitted) {
         List<EntryId> entries = new ArrayList<>();
         Optional<EntryId> next = Optional.of(log.lastEntry());
         while (next.isPresent()) {
             entries.add(next.get());
             next = log.entryAt(next.get().index() - 1).filter(entry -> entry.index() >= committed);
         }
+        othersCommitted.stream()
+                .filter(index -> index >= 0 && index < entries.getLast().index())
+                .toList()
+                .forEach(index -> log.entryAt(index).ifPresent(entries::add));
         return new LogTail(List.copyOf(entries.reversed()));
     }
 

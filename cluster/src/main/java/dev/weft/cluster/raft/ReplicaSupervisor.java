@@ -180,7 +180,12 @@ final class ReplicaSupervisor implements AutoCloseable {
                         .entryAt(confirmed.index())
                         .filter(entry -> entry.position().equals(confirmed))
                         .orElse(EntryId.NONE),
-                LogTail.of(now.replica.log(), confirmed.index()),
+                LogTail.of(
+                        now.replica.log(),
+                        confirmed.index(),
+                        roll.answers().stream()
+                                .map(one -> one.confirmed().index())
+                                .toList()),
                 whyHeldUp().isPresent(),
                 MoveRule.mayLoseCommits(Set.copyOf(gateways), roll.answers()));
     }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.RollCall.Silence;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -40,7 +42,14 @@ public record Survivors(
             EntryId confirmed,
             LogTail tail,
             boolean heldUp,
-            boolean moveMayLose) {}
+            boolean moveMayLose) {
+        /** Whether each has confirmed what the other lacks, and no recovery has given up either. Most gateways had forgotten then. */
+        private boolean contradicts(Account other) {
+            return Lineage.startOf(confirmed.term()) == Lineage.startOf(other.confirmed.term())
+                    && !tail.holds(other.confirmed)
+                    && !other.tail.holds(confirmed);
+        }
+    }
 
     /** @throws ClusterException if none answers, one runs whose log some other cannot see, or two logs have parted */
     public static Survivors among(List<Address> gateways, Rpc rpc) {
@@ -76,9 +85,20 @@ public record Survivors(
         List<Account> contenders = accounts.stream()
                 .filter(one -> confirmed.stream().allMatch(one.tail::covers))
                 .toList();
-        for (Account one : contenders) {
-            String parted = HoldUp.names(contenders.stream()
-                    .filter(other -> other.tail.wouldReplace(one.tail.lastEntry()))
+        refuseIfAny(accounts, Account::contradicts);
+        refuseIfAny(contenders, (one, other) -> other.tail.wouldReplace(one.tail.lastEntry()));
+        return new Survivors(
+                accounts.stream().flatMap(one -> one.heard.stream()).collect(toUnmodifiableSet()),
+                confirmed,
+                contenders.stream().map(one -> one.tail.lastEntry()).toList(),
+                accounts.stream().anyMatch(Account::heldUp),
+                accounts.stream().anyMatch(Account::moveMayLose));
+    }
+
+    private static void refuseIfAny(List<Account> accounts, BiPredicate<Account, Account> haveParted) {
+        for (Account one : accounts) {
+            String parted = HoldUp.names(accounts.stream()
+                    .filter(other -> haveParted.test(one, other))
                     .map(Account::gateway));
             if (!parted.isEmpty()) {
                 throw new ClusterException(
@@ -86,12 +106,6 @@ public record Survivors(
                                 .formatted(one.gateway, parted));
             }
         }
-        return new Survivors(
-                accounts.stream().flatMap(one -> one.heard.stream()).collect(toUnmodifiableSet()),
-                confirmed,
-                contenders.stream().map(one -> one.tail.lastEntry()).toList(),
-                accounts.stream().anyMatch(Account::heldUp),
-                accounts.stream().anyMatch(Account::moveMayLose));
     }
 
     /** Why a gateway that has seen only these logs may not go on. It continues a sentence after "because". */

@@ -69,7 +69,12 @@ final class ModelOperator {
         EntryId confirmed = memory.log.entryAt(memory.commit).orElse(EntryId.NONE);
         LogTail tail = gateway.plants(Plant.RECOVERY_KEEPS_ONLY_KNOWN_COMMITS)
                 ? new LogTail(List.of(confirmed))
-                : LogTail.of(memory.log, memory.commit);
+                : LogTail.of(
+                        memory.log,
+                        memory.commit,
+                        gateway.others().stream()
+                                .map(other -> other.memory.commit)
+                                .toList());
         return new Survivors.Account(gateway.address, List.of(), List.of(), confirmed, tail, true, false);
     }
 
