@@ -13,7 +13,7 @@ import java.util.List;
  * @param read the moments from that date on that had been read
  */
 public record SetBack(long from, long to, List<Span> read) {
-    static final String PREFIX = "cluster/set-back/";
+    public static final String PREFIX = "cluster/set-back/";
 
     /**
      * Whether a change that is dated by a moment may have come after it. While the time before a step is still to come, the
@@ -29,6 +29,11 @@ public record SetBack(long from, long to, List<Span> read) {
                 .filter(step -> step.to <= date.toEpochMilli())
                 .anyMatch(step -> (millis < step.from && step.from <= now.toEpochMilli())
                         || step.read.stream().anyMatch(span -> span.holds(millis)));
+    }
+
+    /** The last moment that this can put in doubt. It concerns only changes that are dated from {@link #to} until then. */
+    public Instant end() {
+        return Instant.ofEpochMilli(read.stream().mapToLong(Span::last).reduce(from, Math::max));
     }
 
     /** Whether this puts anything in doubt that the snapshot's records do not. */

@@ -1,6 +1,7 @@
 package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.SetBack;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.access.ContentAge;
@@ -17,12 +18,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What the catalog held at one moment, except for the records that describe the cluster itself. The records' roots lead
- * to every file.
+ * What the catalog held at one moment, except for the records that describe the cluster itself. Of those only each
+ * {@link SetBack} stays, without which the tables' dates would mislead. The records' roots lead to every file.
  *
  * @param copies how many copies the files of each copy group had
  */
@@ -49,7 +51,7 @@ public record BackupListing(
 
     static BackupListing of(String cluster, Store store, Snapshot snapshot, Instant now) {
         List<Put> records = TableHistory.backedUp(store, snapshot).stream()
-                .filter(entry -> !isOfTheCluster(entry.key()))
+                .filter(entry -> !isOfTheCluster(entry.key()) || entry.key().startsWith(SetBack.PREFIX))
                 .map(entry -> new Put(entry.key(), entry.json(), entry.roots()))
                 .toList();
         Map<Integer, Integer> copies = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class).stream()
@@ -59,6 +61,16 @@ public record BackupListing(
 
     static boolean isOfTheCluster(String key) {
         return OF_THE_CLUSTER.stream().anyMatch(key::startsWith);
+    }
+
+    /** The steps back of the clock, under new keys, since a record that is written again applies only to later changes. */
+    List<Put> setBacks() {
+        return records.stream()
+                .filter(record -> record.key().startsWith(SetBack.PREFIX))
+                .map(Put::json)
+                .distinct()
+                .map(json -> new Put(SetBack.PREFIX + UUID.randomUUID(), json, List.of()))
+                .toList();
     }
 
     public List<FileRef> roots() {

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Puts a backup, or one part of it, into this cluster. The nodes write its files anew. The gateway then writes the manifests, which must
@@ -42,6 +43,7 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
             bringIn(
                     backup.listing(),
                     backup.files(),
+                    backup.listing().setBacks(),
                     RestoreRules.WHOLE,
                     "all",
                     renamed -> migration.upToDate(backup.format(), RestoreRules.adapted(renamed)));
@@ -64,6 +66,7 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
         bringIn(
                 listing,
                 files,
+                all.setBacks(),
                 part,
                 part.key(),
                 renamed -> new RestoredRights(cluster.catalog().snapshot(), ownRevision).appliedTo(renamed.records()));
@@ -74,6 +77,7 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
     private void bringIn(
             BackupListing listing,
             FileSet files,
+            List<Put> setBacks,
             RestoreRules.Place place,
             String what,
             Function<BackupListing, List<Put>> adapt)
@@ -96,11 +100,13 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
                     // A version is committed only with a majority of all members, however it was made.
                     cluster.membership().probeMajority(cluster.catalog().snapshot());
                 }
+                List<Put> records =
+                        adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies()));
                 RestoreRules.installInTurn(
                         cluster.catalog(),
                         open.lease(),
                         restored.guarding(place),
-                        adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())),
+                        Stream.concat(setBacks.stream(), records.stream()).toList(),
                         () -> movers.pause(job.headway));
             } catch (ClusterException e) {
                 if (job.isCancelledByItsUser() || StoreException.isForWantOfRoom(e)) {

@@ -8,6 +8,8 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Migration;
+import dev.weft.cluster.catalog.SetBack;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -26,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -150,6 +153,27 @@ final class RestoresTest {
             }
             return method.invoke(store, arguments);
         });
+    }
+
+    @Test
+    void whatAClocksStepBackLeftInDoubtStaysInDoubt() throws Exception {
+        restore("");
+        String step = "cluster/set-back/a";
+        catalog.update(snapshot -> Transaction.on(snapshot)
+                .put(step, new SetBack(9000, 1000, List.of()))
+                .build());
+        var take = new BackupOrder.Take(1, false, false);
+        new Backups("old", stores.getFirst(), movers.getFirst(), archive, jobOf(take)).take(take);
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).delete(KEY).delete(step).build());
+
+        restore("");
+
+        Snapshot restored = catalog.snapshot();
+        long revision = restored.get(KEY).orElseThrow().revision();
+        assertThat(SetBack.leavesInDoubt(
+                        restored, revision, Instant.ofEpochSecond(2), Instant.ofEpochSecond(5), Instant.now()))
+                .isTrue();
     }
 
     @Test
