@@ -48,6 +48,8 @@ A quiet table's dates stay in order through a step back, so the step needs a rec
 A moment that was read is in doubt at once. The others that a step repeats are in doubt once the time before the step has come again, since until then the clock may have been put right.
 If no leader saw the step, a moment that nobody had read goes by the dates, and keeps that answer. `ClockSimulationTest` simulates clocks that start wrong and jump, and leaders that change.
 
+A backup holds the records, and a restore adds them to its cluster's. A record is deleted once its time has passed and no version is dated within it. A change that a new leader dates in that time again, in the moment of that deletion, would lack it.
+
 ## What is left
 
 Two gateways that disagree, and have never heard a third, go by the leader's clock. A lone gateway's dates are as wrong as its clock. `now()` is the clock of the statement's gateway, and a model's `committed_at` that of the gateway that commits. Jobs' time limits, their schedules and `now()` in their sources go by the median.

@@ -175,6 +175,15 @@ public record TableHistory(Store store, Snapshot snapshot, Table table, HistoryH
                 .anyMatch(date -> date.isAfter(from) && !date.isAfter(until));
     }
 
+    /** Whether a version may be dated between two times, both included, as far as that shows without reading a page. */
+    public boolean mayBeDatedBetween(Instant from, Instant until) {
+        BiPredicate<Instant, Instant> meets =
+                (first, last) -> first.isBefore(until.plusMillis(1)) && !last.isBefore(from);
+        return pages().stream().anyMatch(page -> page.unordered() || meets.test(page.from(), page.until()))
+                || Stream.concat(recorded().stream().map(PastVersion::version), Stream.of(table.current()))
+                        .anyMatch(version -> meets.test(version.committedAt(), version.committedAt()));
+    }
+
     private Stream<PastVersion> paged(Predicate<HistoryPage> where) {
         return pages().stream().filter(where).flatMap(page -> page.read(store).stream());
     }

@@ -105,6 +105,7 @@ public final class HistoryKeeper {
                 .toList());
         live.forEach(table -> unlessOutOfReach(() -> tend(table)));
         GivenUpHistory.forgetting(snapshot, promised).ifPresent(catalog::commit);
+        unlessOutOfReach(new SpentSetBacks(catalog, store)::delete);
         shelve(snapshot, staying);
     }
 

@@ -9,7 +9,9 @@ import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Ages;
+import dev.weft.cluster.catalog.SetBack;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedQuota;
 import dev.weft.sql.tables.catalog.DroppedTable;
@@ -340,6 +342,30 @@ final class HistoryKeeperTest {
     private void pass(Duration time) {
         node.catalog().update(snapshot -> Ages.advance(snapshot, Duration.ZERO));
         node.catalog().update(snapshot -> Ages.advance(snapshot, time));
+    }
+
+    @Test
+    void aStepBackOfTheClockIsForgottenWithTheLastVersionThatItMayHaveMisdated() {
+        commitASecondLater(DEFINITION);
+        long date = committed.getLast().committedAt().toEpochMilli();
+        var ahead = new SetBack(
+                date + Duration.ofDays(1).toMillis(), date + Duration.ofHours(1).toMillis(), List.of());
+        var passed = new SetBack(date, date - 1, List.of());
+        node.catalog()
+                .update(snapshot -> Transaction.on(snapshot)
+                        .put(SetBack.PREFIX + "ahead", ahead)
+                        .put(SetBack.PREFIX + "passed", passed)
+                        .build());
+
+        IntStream.range(0, 40).forEach(_ -> commitASecondLater(DEFINITION));
+        assertThat(history().pages()).isNotEmpty();
+        assertThat(node.catalog().snapshot().scan(SetBack.PREFIX, SetBack.class))
+                .containsExactly(ahead, passed);
+
+        pass(RETENTION.multipliedBy(2));
+        keeper.round();
+        assertThat(node.catalog().snapshot().scan(SetBack.PREFIX, SetBack.class))
+                .containsExactly(ahead);
     }
 
     private void commitASecondLater(TableDefinition definition) {
