@@ -115,9 +115,9 @@ final class Ballot {
         if (kept.isPresent()) {
             replica.stopAsForgetful(kept.getAsLong());
         } else if (!knowingMore.isEmpty()) {
-            replica.holdUp().byKnowledgeOf(knowingMore, poll.absentGateways());
+            replica.holdUp().byKnowledgeOf(knowingMore, poll.absentNodes());
         } else if (!forkedGateways.isEmpty()) {
-            replica.holdUp().byForkWith(forkedGateways);
+            replica.holdUp().byForkWith(forkedGateways, poll.absentNodes());
         } else {
             poll.silentWitnesses().ifPresent(silent -> replica.holdUp().bySilenceOf(silent, poll.absentGateways()));
         }

@@ -161,10 +161,14 @@ final class CommitGate {
         if (pending != null && pending.heldUpFrom.passed()) {
             Set<Address> behind =
                     Sets.filter(quorum.voters().all(), one -> synced.getOrDefault(one, -1L) < entry.index());
+            Set<Seat> awaited = quorum.awaited(
+                    failing,
+                    seat -> heard.getOrDefault(seat, Witnessed.NOTHING).vouchesUpTo(term, replica.log())
+                            >= entry.index());
             if (!knowingMore.isEmpty()) {
                 replica.holdUp().byKnowledgeOf(knowingMore, behind);
-            } else if (!failing.isEmpty()) {
-                replica.holdUp().bySilenceOf(failing, behind);
+            } else if (!awaited.isEmpty()) {
+                replica.holdUp().bySilenceOf(awaited, behind);
             }
         }
     }

@@ -19,11 +19,13 @@ final class HoldUp {
     /** Longer than the time between two elections in which the same gateway stands. */
     private static final Duration LASTS = Duration.ofSeconds(15);
 
-    private static final String ADVICE =
-            ". Bring back what is absent, or give up what only that has with 'weft recover'";
+    private static final String WAIT =
+            ". Wait for them, or start them. Only if they are lost for good, give up what they alone have with 'weft recover'";
+    private static final String CHOOSE = ". Nobody is absent who could settle that, so if it lasts, run 'weft recover'";
 
     private WaitLogger waitLogger = new WaitLogger();
     private Optional<String> reason = Optional.empty();
+    private String advice = WAIT;
     private Deadline lapses = Deadline.after(Duration.ZERO);
     private boolean awaitsTestimony;
     private long beganNanos;
@@ -49,31 +51,48 @@ final class HoldUp {
         awaitsTestimony = true;
     }
 
+    /** @param absent the gateways and witnesses that have not answered */
     void byKnowledgeOf(Collection<Seat> witnesses, Collection<Address> absent) {
-        note(
-                "the gateway at %s is absent, and the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back"
-                        .formatted(
-                                names(absent.stream()), names(witnesses.stream().map(Seat::address))));
+        noteConflict(
+                "the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back"
+                        .formatted(names(witnesses.stream().map(Seat::address))),
+                absent);
     }
 
-    void byForkWith(Collection<Address> gateways) {
-        note("the log at %s has parted from this gateway's, so a leader was resumed from a snapshot"
-                .formatted(names(gateways.stream())));
+    /** @param absent the gateways and witnesses that have not answered */
+    void byForkWith(Collection<Address> gateways, Collection<Address> absent) {
+        noteConflict(
+                "the log at %s has parted from this gateway's, so a leader was resumed from a snapshot"
+                        .formatted(names(gateways.stream())),
+                absent);
+    }
+
+    private void noteConflict(String what, Collection<Address> absent) {
+        if (absent.isEmpty()) {
+            note(what, CHOOSE);
+        } else {
+            note("%s. The nodes at %s are absent, and may settle that".formatted(what, names(absent.stream())));
+        }
     }
 
     static String names(Stream<Address> addresses) {
         return addresses.map(Address::toString).distinct().sorted().collect(joining(", "));
     }
 
-    private synchronized void note(String why) {
+    private void note(String why) {
+        note(why, WAIT);
+    }
+
+    private synchronized void note(String why, String whatToDo) {
         if (reason().isEmpty()) {
             waitLogger = new WaitLogger();
             beganNanos = System.nanoTime();
         }
         reason = Optional.of(why);
+        advice = whatToDo;
         awaitsTestimony = false;
         lapses = Deadline.after(LASTS);
-        waitLogger.waiting("The catalog waits, because " + why + ADVICE);
+        waitLogger.waiting("The catalog waits, because " + why + advice);
     }
 
     synchronized void end() {
@@ -98,7 +117,7 @@ final class HoldUp {
     }
 
     /** The error for a client, if there is a reason. */
-    Optional<ClusterException> failure() {
-        return reason().map(why -> new GatewayNotAnswering(why + ADVICE));
+    synchronized Optional<ClusterException> failure() {
+        return reason().map(why -> new GatewayNotAnswering(why + advice));
     }
 }

@@ -53,12 +53,19 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
      * @param answers for each juror at whose place a node has answered, whether it is that juror, and has saved what it was shown
      */
     boolean isSatisfiedBy(Map<Juror, Boolean> answers) {
+        return awaitedAfter(answers).isEmpty();
+    }
+
+    /** The jurors who have not answered, among those seats or outgoing seats that the answers do not satisfy. */
+    Set<Juror> awaitedAfter(Map<Juror, Boolean> answers) {
         return Stream.of(seats, outgoing)
-                .allMatch(some -> answers.keySet().containsAll(some)
-                        || some.stream()
-                                        .filter(one -> answers.getOrDefault(one, false))
-                                        .count()
-                                > some.size() / 2);
+                .filter(some -> some.stream()
+                                .filter(one -> answers.getOrDefault(one, false))
+                                .count()
+                        <= some.size() / 2)
+                .flatMap(Set::stream)
+                .filter(one -> !answers.containsKey(one))
+                .collect(toUnmodifiableSet());
     }
 
     /** The jury that follows this one, once this one has been heard. Sick members, and then dead ones, sit only where others are too few. */

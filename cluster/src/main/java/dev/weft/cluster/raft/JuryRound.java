@@ -4,6 +4,7 @@ import dev.weft.cluster.raft.Jury.Juror;
 import dev.weft.cluster.raft.Witness.Oath;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** What a {@link Jury} has answered to one round of a {@link Summons}. */
 record JuryRound(Jury jury, Map<Juror, Oath> oaths) {
@@ -21,6 +22,10 @@ record JuryRound(Jury jury, Map<Juror, Oath> oaths) {
 
     boolean covers(long revision) {
         return jury.isSatisfiedBy(answersFor(revision));
+    }
+
+    Set<Juror> awaitedFor(long revision) {
+        return jury.awaitedAfter(answersFor(revision));
     }
 
     /** Whether it takes at most patience with slow disks. */

@@ -2,6 +2,7 @@ package dev.weft.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
@@ -107,11 +108,18 @@ final class Poll {
         notifyAll();
     }
 
-    /** After a poll that failed: the witnesses that were asked in vain, if there are any. */
+    /** After a poll that failed: the witnesses that were asked in vain and are needed, if there are any. */
     synchronized Optional<Set<Seat>> silentWitnesses() {
-        Set<Seat> silent = new HashSet<>(words.keySet());
-        silent.removeIf(seat -> words.get(seat) != Word.SILENT);
+        Set<Seat> silent = quorum.awaited(
+                Maps.filterValues(words, Word.SILENT::equals).keySet(), seat -> words.get(seat) == Word.AGREES);
         return silent.isEmpty() ? Optional.empty() : Optional.of(silent);
+    }
+
+    /** The gateways that have not given their support, and all witnesses that were asked in vain. */
+    synchronized Set<Address> absentNodes() {
+        Set<Address> absent = new HashSet<>(absentGateways());
+        Maps.filterValues(words, Word.SILENT::equals).keySet().forEach(seat -> absent.add(seat.address()));
+        return absent;
     }
 
     /** The gateways that have not given their support. */

@@ -41,6 +41,15 @@ record Quorum(Voters voters, List<Panel> panels) {
                         || panels.stream().allMatch(panel -> allows(panel, gateways, words)));
     }
 
+    /** Those of the silent witnesses whose panels lack a majority. */
+    Set<Seat> awaited(Set<Seat> silent, Predicate<Seat> agrees) {
+        return panels.stream()
+                .filter(panel -> !panel.hasMajority(agrees))
+                .flatMap(panel -> panel.seats().stream())
+                .filter(silent::contains)
+                .collect(toSet());
+    }
+
     private static boolean allows(Panel panel, Set<Address> gateways, Map<Seat, Word> words) {
         return panel.hasMajority(seat -> words.get(seat) == Word.AGREES)
                 || (!panel.binds()

@@ -2,7 +2,6 @@ package dev.weft.cluster.raft;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
@@ -66,7 +65,9 @@ final class Summons {
         Deadline patience = Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE);
         while (!lastRound.covers(revision)) {
             if (patience.passed()) {
-                throw new GatewayNotAnswering("the disks of the workers that witness for it are slow");
+                throw new GatewayNotAnswering("the disks of the workers at %s, which witness for it, are slow"
+                        .formatted(HoldUp.names(
+                                lastRound.awaitedFor(revision).stream().map(Juror::address))));
             }
             slowUntil = Deadline.after(CatalogRetries.PATIENCE);
             barrier.pass(_ -> hear(), patience);
@@ -92,7 +93,7 @@ final class Summons {
                 Map<Juror, Boolean> answers = round.answersFor(0);
                 replica.holdUp()
                         .bySilenceOfJurors(
-                                Sets.difference(round.jury().all(), answers.keySet()),
+                                round.awaitedFor(0),
                                 Maps.filterValues(answers, vouches -> !vouches).keySet());
             }
             throw new ClusterException("The witnesses have not answered");

@@ -64,6 +64,15 @@ final class JuryTest {
     }
 
     @Test
+    void onlyThoseAreAwaitedWhoseAnswerWouldHelp() {
+        Jury changing = FIRST.next(workers("abcdefg"), workers("cdefg"), _ -> true);
+        assertThat(changing.awaitedAfter(answers("abc")))
+                .isEqualTo(answers("defg").keySet());
+        assertThat(changing.awaitedAfter(answers("def")))
+                .isEqualTo(answers("abc").keySet());
+    }
+
+    @Test
     void aSickJurorGivesItsSeatToAWorkerThatIsWell() {
         Predicate<Member> isWell = workers("cdef")::contains;
         assertThat(FIRST.next(workers("abcdef"), workers("abcdef"), isWell).seats())
