@@ -431,7 +431,6 @@ All three ran out of time, and most of their finds were shown only once.
 
 Nobody has followed these leads:
 
-- If two branches each have a confirmed entry that the other lacks, `Survivors.of` has no contenders and refuses nothing.
 - If all indexes of a target are damaged, another cluster's backup may need no `--replace`. An expiry does not check the files of the backups that it keeps.
 - `BackupContents` looks for a lost version only in the latest sound backup.
 - Of two CSV files that were joined, the second's header, in another order, was loaded as a row.
@@ -439,7 +438,7 @@ Nobody has followed these leads:
 
 The finds on accounts, and three more from an independent test of the views' fix, have [their files](bugs/README.md).
 
-A second reader found the suite's stand-in for H5 weaker than the script, and that for B21 narrower. `WarmUpTest` no longer checks a node's minute. That reading left one lead: nothing deletes the records of `SetBack`.
+A second reader found the suite's stand-in for H5 weaker than the script, and that for B21 narrower. `WarmUpTest` no longer checks a node's minute. That reading also found that [nothing deleted the records of `SetBack`](bugs/steps-back-of-the-clock-were-kept-for-ever.md).
 
 Three leads on models were bugs: [a call in a row pattern](bugs/predict-in-a-row-pattern-got-an-internal-error.md), [a refitted export](bugs/refitted-export-was-refused-by-its-own-definition.md) and [a swallowed fault](bugs/refit-took-a-fault-for-other-rows.md).
 A fourth was none: by reading, no kernel holds its `Scratch` across a second `take`. Each of the 19 is private to one class, which takes it again only when it is done with the last, or always takes the same size.

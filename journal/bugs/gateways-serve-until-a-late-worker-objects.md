@@ -11,6 +11,6 @@
 
 **Cause.** Gateways wait for [half of their workers](gateways-served-before-their-workers-came.md), and [empty ones](empty-gateways-founded-a-second-cluster.md) know of none. After a loss of power, no worker has the last 2.5 s.
 
-**What was tried.** To wait for every worker would let one dead worker keep a cluster from starting. [The argument](../losses-without-a-fix.md#the-third-reading) has not had a second reader.
+**What was tried.** To wait for every worker would let one dead worker keep a cluster from starting. [A second reader](../losses-without-a-fix.md#the-fifth-reading) accepts that for two workers. With three or more, a jury for every commit is a fix that is left to try.
 
 **Until it is fixed.** Start the workers before any gateways whose disks were replaced or put back.

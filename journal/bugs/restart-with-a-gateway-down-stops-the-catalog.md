@@ -18,7 +18,7 @@ B's disk and all that C knows are the same in both runs, so any rule that serves
 An orderly stop is different. B could fall silent, tell exactly one running gateway its last term and entry, and have that one vouch for its next start, once. A note on B's own disk would not do, since it is copied with the disk, and nor would two witnesses, since one could vouch for a copy after the other had let a later life commit.
 That seems sound among three gateways, but it breaks the rule on which the defence against clones rests: that a majority of the others has heard of every life. It was not built, and it would leave this bug open for every other kind of restart.
 
-The two that are left could also commit that [only they may go on](../witnesses.md#options). That would trade this stop for another, when one of them dies just as the third returns. A later reader thinks that the trade could be avoided, by naming them only when the third's port refuses connections, and by letting the third finish its start only once they are dismissed. That is neither built nor simulated.
+The two that are left could also commit that [only they may go on](../witnesses.md#options). That would trade this stop for another, when one of them dies just as the third returns. A later reader thinks that the trade could be avoided, by naming them only when the third's port refuses connections, and by letting the third finish its start only once they are dismissed. That is neither built nor simulated. [A second reader](../losses-without-a-fix.md#the-fifth-reading) agrees that no fix covers every run, but not that none covers the run of H4.
 [A replica that is reopened in the same process](election-died-on-a-failed-write.md) does not wait.
 
 **Cost.** None. Safety was chosen over availability.
