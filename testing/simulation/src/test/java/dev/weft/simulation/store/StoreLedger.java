@@ -27,7 +27,7 @@ final class StoreLedger {
     /** Each open pin's snapshot, and the process that holds it. */
     final Map<Object, Pinned> pins = new LinkedHashMap<>();
 
-    /** @param leaseKeys those of the holder's leases that stood for its pins when it took this one */
+    /** @param leaseKeys those of the holder's leases that stood for its pins when it took this one. All but one are spares, which end first */
     record Pinned(Snapshot snapshot, StoreProcess holder, List<String> leaseKeys) {}
 
     /**
@@ -51,7 +51,7 @@ final class StoreLedger {
         return !pin.holder().life.ended
                 && pin.snapshot().revision() >= Lineage.startOf(world.truth().revision())
                 && pin.leaseKeys().stream()
-                        .allMatch(key -> world.truth().get(key).isPresent());
+                        .anyMatch(key -> world.truth().get(key).isPresent());
     }
 
     /** Every file that must not be lost now. */
@@ -64,18 +64,12 @@ final class StoreLedger {
         return owed;
     }
 
-    /**
-     * The files that are owed, and those still there that will be once a pin's snapshot reaches its slow or paused node, or a
-     * late transaction reaches the gateways.
-     */
+    /** The files that are owed, and those still there that will be once a pin's snapshot reaches its slow or paused node. */
     Set<FileRef> owedNowOrSoon() {
         Set<FileRef> files = owed();
-        Stream<Snapshot> pinned =
-                world.nodes.stream().filter(Node::running).flatMap(node -> node.boot.awaitedByPins.stream());
-        Stream<Snapshot> written = world.undecided.stream()
-                .filter(late -> late.conditions().stream().allMatch(condition -> condition.holdsIn(world.truth())))
-                .map(late -> late.applyTo(Snapshot.EMPTY, 1));
-        Stream.concat(pinned, written)
+        world.nodes.stream()
+                .filter(Node::running)
+                .flatMap(node -> node.boot.awaitedByPins.stream())
                 .flatMap(snapshot -> reachable(snapshot).stream())
                 .filter(file -> !safeCopies(file).isEmpty())
                 .forEach(files::add);

@@ -201,9 +201,6 @@ final class StoreProcess extends SimulatedProcess {
 
         @Override
         public TransactionOutcome commit(Transaction transaction) {
-            if (node.cutOffUntil <= world.now()) {
-                world.undecided.add(transaction);
-            }
             return askGateways(() -> world.decide(transaction)).orElseThrow(CatalogState::forgotten);
         }
 

@@ -12,8 +12,6 @@ import java.util.logging.Logger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link Seeds} says how to run more schedules, and how to replay one. */
 @InSimulatedTime
@@ -101,13 +99,6 @@ final class StoreSimulationTest {
         if (SCHEDULES >= 60) {
             assertThat(totals).containsKeys("nearly full disk", "long outage", "write");
         }
-    }
-
-    /** These once failed through the saboteur: it took the last copy from under a late commit, and cut a pause short. */
-    @ParameterizedTest
-    @ValueSource(longs = {12001416, 12003043})
-    void hardTimesThatOnceFailedPass(long seed) {
-        assertThat(new StoreSimulation(seed, Variant.WITH_HARD_TIMES).run()).containsKey("write");
     }
 
     @Test

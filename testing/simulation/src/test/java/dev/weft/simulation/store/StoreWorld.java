@@ -83,9 +83,6 @@ final class StoreWorld extends SimulatedWorld {
     /** While true, some messages take far longer than anyone waits for them. */
     boolean stragglers;
 
-    /** The transactions that are on their way to the gateways, whether or not their senders still wait. */
-    final List<Transaction> undecided = new ArrayList<>();
-
     Consumer<Transaction> beforeDecision = _ -> {};
     Runnable afterDecision = () -> {};
 
@@ -119,7 +116,6 @@ final class StoreWorld extends SimulatedWorld {
     /** Decides nothing if the transaction is from before a recovery. */
     Optional<TransactionOutcome> decide(Transaction transaction) {
         beforeDecision.accept(transaction);
-        undecided.remove(transaction);
         Snapshot before = truth();
         Optional<TransactionOutcome> outcome = catalog.apply(transaction);
         for (Entry entry : truth().scan(CopyGroup.PREFIX)) {
