@@ -22,6 +22,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,6 +52,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private Optional<InternalQuery> internal = Optional.empty();
     private Snapshot snapshot;
     private long snapshotNanos;
+    private Optional<Instant> snapshotTime = Optional.empty();
     private Optional<PinnedSnapshot> pin = Optional.empty();
     private boolean oneStatement;
     private boolean manyStatements;
@@ -101,6 +103,12 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     /** How long it has had its snapshot. */
     synchronized Duration snapshotAge() {
         return Duration.ofNanos(System.nanoTime() - snapshotNanos);
+    }
+
+    /** When it took its snapshot, by the catalog's time. The first estimate stays, so that all its reads agree. */
+    synchronized Instant snapshotTime(Supplier<Instant> estimate) {
+        snapshotTime = Optional.of(snapshotTime.orElseGet(estimate));
+        return snapshotTime.get();
     }
 
     /** All that has been read from its snapshot, and that will be. */

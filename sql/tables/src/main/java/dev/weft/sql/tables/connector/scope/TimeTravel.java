@@ -28,6 +28,9 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
     /** A date that is further ahead of the catalog's time was given by a clock that has since been set back. */
     private static final Duration AHEAD_MAX = Duration.ofSeconds(1);
 
+    private static final Duration QUICK_ANSWER = Duration.ofMillis(20);
+    private static final int TRIES_MAX = 5;
+
     TableVersion versionAt(Instant moment) {
         TableHistory history = listings.history(scope, table);
         List<PastVersion> around = history.around(moment);
@@ -45,9 +48,30 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
         return found.number() < table.current().number() || scope.isInternal()
                 ? found
                 : committedMeanwhile(
-                                Comparators.min(moment, now.minus(snapshotAge)),
+                                notAfterTheSnapshot(moment, now),
                                 (later, version) -> checkNotBackdated(later, version, moment, now))
                         .orElse(found);
+    }
+
+    /** @param earlier any time that the catalog has shown */
+    private Instant notAfterTheSnapshot(Instant moment, Instant earlier) {
+        return moment.isAfter(earlier.minus(scope.snapshotAge()))
+                ? Comparators.min(moment, scope.snapshotTime(this::estimateSnapshotTime))
+                : moment;
+    }
+
+    /** This is late by at most as long as the leader takes to answer, so a slow answer is asked for again. */
+    private Instant estimateSnapshotTime() {
+        Instant estimate = Instant.MAX;
+        for (int tries = 0; tries < TRIES_MAX; tries++) {
+            Duration age = scope.snapshotAge();
+            Instant now = scope.reachingCatalog(() -> listings.catalog().settleUpTo(Instant.EPOCH));
+            estimate = Comparators.min(estimate, now.minus(age));
+            if (scope.snapshotAge().minus(age).compareTo(QUICK_ANSWER) < 0) {
+                break;
+            }
+        }
+        return estimate;
     }
 
     /** A table's own dates stay in order if its last version is older than the clock's step is long. */

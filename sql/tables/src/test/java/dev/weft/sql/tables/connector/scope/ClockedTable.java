@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** A table whose catalog goes by a simulated clock. Its dating, its history and its reads by time are the product's. */
@@ -115,10 +116,21 @@ final class ClockedTable implements AutoCloseable {
     }
 
     long versionAt(Instant moment) {
-        Catalog catalog = Reflection.newProxy(
-                Catalog.class,
-                (_, method, arguments) ->
-                        method.getName().equals("settleUpTo") ? dater.now() : method.invoke(node.catalog(), arguments));
+        return versionAt(moment, () -> {});
+    }
+
+    /** @param meanwhile what happens after the read has taken its snapshot, while it first waits for the leader */
+    long versionAt(Instant moment, Runnable meanwhile) {
+        var isFirst = new AtomicBoolean(true);
+        Catalog catalog = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+            if (!method.getName().equals("settleUpTo")) {
+                return method.invoke(node.catalog(), arguments);
+            }
+            if (isFirst.getAndSet(false)) {
+                meanwhile.run();
+            }
+            return dater.now();
+        });
         var listings = new TableListings(catalog, store, new ManifestTree(store, 0), RETENTION);
         return new NameResolver(new ConnectorScope(store), List.of(), listings)
                 .versionAt(NAME, moment.toEpochMilli())
