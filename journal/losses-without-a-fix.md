@@ -108,7 +108,7 @@ A gateway that is refused for a missing mount votes while it catches up, as any 
 
 ## The fourth reading
 
-These are arguments for someone else to check. Nothing here is built.
+These were arguments for someone else to check, and [the fifth reading](#the-fifth-reading) does.
 
 **A jury of three** keeps the premises beside the only gateway and three workers, so that case has a fix. It would stop the catalog when two of the three are down.
 
@@ -119,3 +119,51 @@ A start that tolerates one dead worker serves in both, and so loses the change. 
 
 **A restart among gateways alone.** A and B must commit when C is cut off, by *serving*, and C hears nothing of it. So a B that was put back beside that C is the same as a sound B beside a C that was cut off while nothing happened. No fix covers that run.
 C could vouch for B only if A and B had been unable to commit without C. Then, if C dies just as A returns, two sound gateways stop, against *serving*. A promise that lapses after some seconds escapes this, but rests on the clocks' rates, and covers only a restart that is quicker.
+
+## The fifth reading
+
+By someone who had written none of the above. The two fixes were built, and the two arguments only read.
+
+### A jury of three
+
+**It is in the product, for just three workers.** `JurySimulationTest` gained a kind of schedule in which three workers stay and two come and go, so that the jury changes between three seats, none and five.
+
+| Design | Schedules | Lost a change | Stopped where it must serve |
+|---|--:|--:|--:|
+| Three seats among three workers, none among four | 70,000, with 131,687 resumes under three seats | 0 | 0, without any one worker, and without a rack that the gateway is not in |
+| Three seats among four workers too | 3,000 | 0 | 976, without two of the four |
+
+The second differs by one `limit` in `Jury.smallAmong`. It is not built, since C14's control scores with two of four workers dead, and two such halves share nobody.
+Nor is there a jury if two of the three share a rack or a machine that the gateway is not in: the cluster must serve without that pair, and without the third. So a fourth worker takes the protection away, and a fifth brings it back.
+
+On real processes, Q8, Q9 and Q11 hold, and so do Q1, Q4, Q7, H2, C14, B7, B12 and B26, whose only gateway has or passes through three workers. The cost in speed was not measured.
+**The price is that two of three workers now stop the catalog.** `ImportWithoutMajorityTest` met it: its set-up paused those two. It now pauses the same two of four nodes in a cluster of three gateways. Nobody else has checked that change yet.
+
+### Larger quorums
+
+**Not in the product.** [The patch](patches/four-witnesses-of-five.patch) asks for all seats but one, and resumes two witnesses with a gateway. Each figure is of 3,000 schedules.
+
+| Quorum of five seats | Forks, with two witnesses resumed | Stops for good beside racks and slow disks | Ordinary schedules that fail |
+|---|--:|--:|--:|
+| Three | 27 | 0 | 0 |
+| Four | 2 | 79 | 0 |
+
+Five seats in three racks put two beside some gateway, so that rack's loss stops the catalog. And even without racks it breaks the promise that a minority of the gateways stops nothing unless *most* witnesses are down too.
+We did not find the cause of the last two forks. The patch still lets a panel shrink to three, and leaves the majorities by which a fork is settled and a restart is vouched for.
+
+### Gateways that start together
+
+**Accepted as far as it goes, which is not as far as the bug.** The two runs are the same to the nodes that start, so P94 and the defence exclude each other. With two workers, a start that tolerates a dead one can lose a change.
+
+It does not show that there is no fix with three workers or more. If most of a jury saved each commit, and a cold start heard most of it, one dead worker would stop nothing and the runs would differ. That keeps the three premises. Among three or four workers it breaks the control of Q6, but among five nothing that we know of forbids it, except its cost: a second sync in every commit, and gateways that need workers while all are present. It is a fix that is left to try.
+The argument also takes *serving* to demand a start without one worker, although we do not take it to demand a start without one gateway.
+
+### A restart among gateways alone
+
+**Accepted for the run that it names, and rejected for that of H4.** If C was cut off and B then crashed, no rule can serve, so the bug can never be closed wholly.
+But in H4, A is killed, B and C commit together, and B is then stopped in order. The argument rules out neither of two fixes for that.
+
+- *A word at an orderly stop,* as [the bug's file](bugs/restart-with-a-gateway-down-stops-the-catalog.md) describes. The two runs are the same only if B goes without telling C.
+- *A core while A's port refuses connections.* The objection is that A and B stop if C dies just as A returns. But an A that was dead returns by a restart, and then A and B stop today too: that is this very bug. Only an A that was wrongly taken for dead, as behind a firewall that rejects, makes a new stop.
+
+Neither is built or simulated. So H4 is open with fixes left to try, and has not been shown to be beyond one.

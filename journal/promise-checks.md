@@ -431,8 +431,6 @@ All three ran out of time, and most of their finds were shown only once.
 
 Nobody has followed these leads:
 
-- If all indexes of a target are damaged, another cluster's backup may need no `--replace`. An expiry does not check the files of the backups that it keeps.
-- `BackupContents` looks for a lost version only in the latest sound backup.
 - Of two CSV files that were joined, the second's header, in another order, was loaded as a row.
 - Draining a dead gateway and starting its successor took 132 and 141 s.
 

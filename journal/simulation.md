@@ -232,3 +232,16 @@ Training's schedules had about 83,000 faults and 802,000 committed versions. The
 
 After the last changes to the store, 10,000 more of its schedules ran on c4f6eefd, from seed 9300000, with 255,455 faults, 475,765 committed writes and 3,687,095 verified reads.
 **One failed,** seed 9306685: [both copies that a drain had just checked went bad](bugs/drain-trusts-copies-that-went-bad-after-their-check.md). No check can rule that out, so it is an open bug, and that seed still fails.
+
+## Ten thousand in hard times
+
+On bb4019ec, seeds 12000000 to 12009999 ran in the store's kind with nearly full disks and long outages, `losesNothingThroughNearlyFullDisksAndLongOutages`.
+They had 210,833 faults, 253,104 nearly full disks, 6,954 long outages, 569,176 committed writes and 4,795,350 verified reads. **9,998 passed, and both failures were the simulation's.**
+
+| Seed | What failed | Why | Mended by |
+|---|---|---|---|
+| 12001416 | A restored table named a file with no copy | A node had opened two leases for its pins at once, and the spare had ended. The referee took the pin for lapsed, and so let the saboteur destroy the last of the file's two copies | A pin counts while any of those leases is there, so more is owed than before |
+| 12003043 | Garbage stayed on one node | A short pause replaced a long one, but the threads that had met the long one slept on, past the final check. Given another 900 s, the node deleted it | No pause shortens another |
+
+Our first guess for 12001416 was a commit that came late. The seed then passed, but only because the other mend had shifted its schedule, so we tried each mend by itself. With the referee's alone the schedule is the same until the saboteur spares that copy.
+With both mends the suite's seeds pass, and so do 1,000 new ones of this kind from seed 12100000. The whole 10,000 have not been run again, and nobody else has checked the mends.
