@@ -29,6 +29,9 @@ public final class ArchiveWriter implements AutoCloseable {
     /** While there are any, nobody knows which files are unneeded. */
     private final List<Archive.Damaged> damagedLists = new ArrayList<>();
 
+    /** Whether the latest backup is this writer's, whose files it has seen to be there. */
+    private boolean added;
+
     private ArchiveWriter(Movers movers, Archive archive, Headway headway, TargetClaim claim) throws IOException {
         this.movers = movers;
         this.archive = archive;
@@ -58,6 +61,20 @@ public final class ArchiveWriter implements AutoCloseable {
 
     public List<Archive.Dated> dates() {
         return List.copyOf(dates);
+    }
+
+    /** Whether the latest backup that is known to have been finished may be another cluster's, by its name. No index is read. */
+    public boolean mayFollowAnotherCluster() throws IOException {
+        for (Archive.Dated date : dates.reversed()) {
+            if (!archive.mayHaveBrokenOff(date)) {
+                return !date.name().contains(clusterTag() + "-");
+            }
+        }
+        return false;
+    }
+
+    private String clusterTag() {
+        return "-c%08x".formatted(movers.cluster.clusterId().hashCode());
     }
 
     public boolean has(FileRef file) {
@@ -106,7 +123,9 @@ public final class ArchiveWriter implements AutoCloseable {
         requireAll(files);
         headway.checkNotCancelled();
         Archive.Dated date = archive.announce(
-                dates, "%s-%08x".formatted(Archive.TIME.format(takenAt), movers.random.nextInt()), files);
+                dates,
+                "%s-%08x%s".formatted(Archive.TIME.format(takenAt), movers.random.nextInt(), clusterTag()),
+                files);
         // Whoever takes over after this finds the list. It spares the files if the index is there too, and otherwise
         // deletes the list first.
         claim.check();
@@ -114,6 +133,7 @@ public final class ArchiveWriter implements AutoCloseable {
         claim.check();
         archive.markAsClosed(date);
         dates.add(date);
+        added = true;
         return date;
     }
 
@@ -133,7 +153,7 @@ public final class ArchiveWriter implements AutoCloseable {
 
     /**
      * Deletes all backups but the latest few, with the files that only they need, and returns how many went. It deletes nothing if one of
-     * those few is damaged. One among them that may have broken off is kept too, and not counted.
+     * those few has a damaged list or index, or if each lacks a file. One among them that may have broken off is kept too, and not counted.
      */
     public int keepLatest(int count) throws IOException {
         int firstKept = dates.size();
@@ -151,6 +171,10 @@ public final class ArchiveWriter implements AutoCloseable {
                     archive.checkIndex(kept);
                 }
             }
+            if (!added && !anyIsWhole()) {
+                throw new ClusterException(
+                        "Nothing was expired, because each backup that would be kept lacks files; keep more, or take a new one first");
+            }
             // What only a damaged list named is left for the next backup to delete.
             FileSet released = archive.filesOf(expired, _ -> {});
             for (Archive.Dated date : expired) {
@@ -160,6 +184,16 @@ public final class ArchiveWriter implements AutoCloseable {
             found.delete(file -> released.contains(file) && !needed.contains(file), deletions);
         }
         return expired.size();
+    }
+
+    private boolean anyIsWhole() throws IOException {
+        for (Archive.Dated date : dates.reversed()) {
+            if (!archive.mayHaveBrokenOff(date)
+                    && archive.filesOf(List.of(date)).stream().allMatch(file -> found.hasWhole(file, ofDates))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

@@ -314,6 +314,33 @@ final class LostDisksTest {
         }
     }
 
+    @Test
+    void aLostOldVersionStaysInATargetThatHasItsFilesWhateverTheIndexSays(
+            @TempDir Path unindexed, @TempDir Path lacking) throws IOException {
+        sql.execute("CREATE MODEL judged WITH (label = 'odd', hidden = ARRAY[8], keep_versions = 9) AS TABLE numbers");
+        try {
+            sql.execute("TRAIN MODEL judged TO VERSION 3 WITH (commit_every = 1)");
+            cluster.weft("backup", unindexed.toString()).orThrow();
+            cluster.weft("backup", lacking.toString()).orThrow();
+            List<String> lost = files("judged", "version = 1");
+            lose("judged", 1);
+            try (var indexes = Files.newDirectoryStream(unindexed.resolve("dates"), "*.json.gz")) {
+                Files.writeString(indexes.iterator().next(), "?");
+            }
+            Files.delete(savedAs(lacking, lost.getFirst()));
+
+            assertThat(cluster.weft("backup", unindexed.toString(), "--keep=1")
+                            .orThrow()
+                            .err())
+                    .doesNotContain("model 'judged'");
+            assertThat(savedAs(unindexed, lost.getFirst())).exists();
+            assertThat(cluster.weft("backup", lacking.toString()).orThrow().err())
+                    .contains("leaves out an old version of model 'judged'");
+        } finally {
+            sql.execute("DROP MODEL judged");
+        }
+    }
+
     /** A tag gets the checkpoint its third copy, and so other files, at a moment of the test's choosing. */
     @Test
     void aLostVersionStaysInABackupFromBeforeItsThirdCopy(@TempDir Path backup) throws IOException {

@@ -5,17 +5,23 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.sql.io.lost.LostFiles;
 import dev.weft.sql.io.lost.LostVersion;
 import dev.weft.sql.io.lost.NeededFiles;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
 import dev.weft.store.backup.ArchiveWriter;
 import dev.weft.store.backup.Fan;
 import dev.weft.store.backup.FileSet;
 import dev.weft.training.model.Model;
 import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Version;
+import dev.weft.training.version.VersionManifest;
 import dev.weft.training.version.Versions;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,18 +45,40 @@ record BackupContents(Snapshot snapshot, Store store, ArchiveWriter archive, Fan
     }
 
     /**
-     * Leaves a lost version out of the backup, unless the earlier backup has it. That is then its last copy, and it
-     * stays. Having its manifest is not enough, since one that only fills a gap in a history comes without the weights.
-     * It may have the version in other files, from before its third copy.
+     * Leaves a lost version out of the backup, unless the archive has what it has lost. That is then its last copy, and it
+     * stays. The earlier backup may have the version in other files, from before its third copy.
      */
     private BackupListing withoutUnlessSaved(BackupListing listing, LostVersion lost, Optional<BackupListing> earlier) {
-        Optional<BackupListing> usable = earlier.filter(saved -> saved.roots().contains(lost.encoding()));
-        if (usable.filter(saved -> saved.roots().containsAll(lost.version().roots()))
+        Optional<FileSet> own = filesOf(lost.version(), lost.encoding());
+        if (own.filter(files -> isNoneLost(files.where(file -> !archive.has(file))))
                 .isPresent()) {
             return listing;
         }
-        return usable.flatMap(saved -> listing.withVersionOf(saved, lost.key()))
+        return earlier.flatMap(saved -> listing.withVersionOf(saved, lost.key()))
+                .filter(other -> filesOf(
+                                Json.read(other.find(lost.key()).orElseThrow().json(), Version.class), lost.encoding())
+                        .filter(files -> files.stream().allMatch(archive::has))
+                        .isPresent())
                 .orElseGet(() -> without(listing, lost));
+    }
+
+    private boolean isNoneLost(FileSet files) {
+        return LostFiles.among(files, store, fan).lost().size() == 0;
+    }
+
+    /** What a version needs, but for its history. The result is empty if a manifest is neither in the store nor in the archive. */
+    private Optional<FileSet> filesOf(Version version, FileRef encoding) {
+        try {
+            List<FileRef> roots = new ArrayList<>(
+                    VersionManifest.parse(archive.manifest(version.manifest())).stateFiles());
+            roots.add(encoding);
+            version.heldOut().ifPresent(heldOut -> roots.add(heldOut.rows()));
+            FileSet files = NeededFiles.under(roots, file -> Optional.of(archive.manifest(file)), fan);
+            files.add(version.manifest());
+            return Optional.of(files);
+        } catch (UnreadableFileException _) {
+            return Optional.empty();
+        }
     }
 
     private BackupListing without(BackupListing listing, LostVersion lost) {

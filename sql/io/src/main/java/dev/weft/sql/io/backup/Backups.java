@@ -35,6 +35,11 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
                         "%s holds a backup of another cluster (%s); choose a new folder, or add --replace"
                                 .formatted(archive.address(), earlier.get().summary()));
             }
+            if (earlier.isEmpty() && !order.replace() && writer.mayFollowAnotherCluster()) {
+                throw new ClusterException(
+                        "%s has no sound index, and may hold a backup of another cluster; choose a new folder, or add --replace"
+                                .formatted(archive.address()));
+            }
             SavedBackup backup =
                     new BackupContents(pin.snapshot(), store, writer, movers.fan(), job::warn).choose(listing, earlier);
             writer.add(backup.files(), listing.takenAt(), new SavedBackup.Index(DataFormat.CURRENT, backup.listing()));

@@ -37,7 +37,7 @@ public record LostFiles(FileSet lost, long unreachable) {
         return among(NeededFiles.of(Stream.of(root.toString()), store, fan), store, fan).lost().stream();
     }
 
-    private static LostFiles among(FileSet needed, Store store, Fan fan) {
+    public static LostFiles among(FileSet needed, Store store, Fan fan) {
         var lost = new FileSet();
         var unreachable = new AtomicLong();
         // Each try at holders that are silent takes seconds.

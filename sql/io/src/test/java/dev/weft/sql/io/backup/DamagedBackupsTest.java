@@ -173,6 +173,29 @@ final class DamagedBackupsTest {
         assertThat(backups().list().lines()).hasSize(4);
     }
 
+    @Test
+    void anExpiryLeavesABackupThatHasAllItsFiles() throws Exception {
+        Files.delete(files.getLast());
+
+        assertThatThrownBy(() -> backups().expire(1)).hasMessageContaining("Nothing was expired");
+        assertThat(backups().expire(2)).isEqualTo("Backups expired: 1; kept: 2.");
+        assertThat(restore("2020-01-02")).isEqualTo(2);
+    }
+
+    /** The names of the first three do not say whose they are. */
+    @Test
+    void withNoSoundIndexOnlyTheClustersOwnBackupIsFollowedUnasked() throws Exception {
+        for (int day = 1; day <= 3; day++) {
+            flipABit(item(day, "json"));
+        }
+        assertThatThrownBy(() -> changeAndBackUp(4)).hasMessageContaining("--replace");
+
+        backups().take(new BackupOrder.Take(9, true, false));
+        flipABit(dir.resolve("backup/dates/" + archive.dates().getLast().name() + ".json.gz"));
+        changeAndBackUp(5);
+        assertThat(restore("")).isEqualTo(5);
+    }
+
     private static void spoil(Path item, boolean removed) throws IOException {
         if (removed) {
             Files.delete(item);
