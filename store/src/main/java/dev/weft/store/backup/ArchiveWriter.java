@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Adds a backup to an archive, and expires old ones. It keeps no state: the files that are there say what is left to do.
@@ -17,6 +18,8 @@ import java.util.Optional;
  * before the snapshot. So a later backup seldom needs it, and {@link ArchiveDeletions} guards one that does.
  */
 public final class ArchiveWriter implements AutoCloseable {
+    private static final Pattern CLUSTER_TAG = Pattern.compile("-c\\p{XDigit}{8}-");
+
     private final Movers movers;
     private final Archive archive;
     private final Headway headway;
@@ -63,11 +66,15 @@ public final class ArchiveWriter implements AutoCloseable {
         return List.copyOf(dates);
     }
 
-    /** Whether the latest backup that is known to have been finished may be another cluster's, by its name. No index is read. */
-    public boolean mayFollowAnotherCluster() throws IOException {
+    /**
+     * Whether the latest backup that is known to have been finished may be another cluster's, by its name. No index is read.
+     *
+     * @param ifUnnamed the answer for one of an earlier release, whose name does not say
+     */
+    public boolean mayFollowAnotherCluster(boolean ifUnnamed) throws IOException {
         for (Archive.Dated date : dates.reversed()) {
             if (!archive.mayHaveBrokenOff(date)) {
-                return !date.name().contains(clusterTag() + "-");
+                return CLUSTER_TAG.matcher(date.name()).find() ? !date.name().contains(clusterTag() + "-") : ifUnnamed;
             }
         }
         return false;

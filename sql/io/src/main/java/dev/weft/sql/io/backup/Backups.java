@@ -35,9 +35,9 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
                         "%s holds a backup of another cluster (%s); choose a new folder, or add --replace"
                                 .formatted(archive.address(), earlier.get().summary()));
             }
-            if (earlier.isEmpty() && !order.replace() && writer.mayFollowAnotherCluster()) {
+            if (!order.replace() && writer.mayFollowAnotherCluster(/* ifUnnamed= */ earlier.isEmpty())) {
                 throw new ClusterException(
-                        "%s has no sound index, and may hold a backup of another cluster; choose a new folder, or add --replace"
+                        "The latest backup in %s has no sound index, and may be of another cluster; choose a new folder, or add --replace"
                                 .formatted(archive.address()));
             }
             SavedBackup backup =

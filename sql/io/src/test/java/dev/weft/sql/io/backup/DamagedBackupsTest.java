@@ -196,6 +196,20 @@ final class DamagedBackupsTest {
         assertThat(restore("")).isEqualTo(5);
     }
 
+    @Test
+    void anOlderSoundIndexDoesNotSpeakForAnotherClustersDamagedBackup() throws Exception {
+        flipABit(item(3, "json"));
+        for (String kind : List.of("json", "files")) {
+            Files.move(item(3, kind), Path.of(item(3, kind).toString().replace("Z-0.", "Z-0a1b2c3d-c00000000-4.")));
+        }
+
+        assertThatThrownBy(() -> changeAndBackUp(4)).hasMessageContainingAll("another cluster", "--replace");
+
+        backups().take(new BackupOrder.Take(9, true, false));
+        changeAndBackUp(5);
+        assertThat(restore("")).isEqualTo(5);
+    }
+
     private static void spoil(Path item, boolean removed) throws IOException {
         if (removed) {
             Files.delete(item);
