@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * @param until when the last was replaced
  * @param unordered whether a clock was set back meanwhile, so that those two do not bound its dates
  * @param replacedIn that of its last version, or 0 if that is the revision of the record that lists it
- * @param revisions how much earlier its first version was replaced
+ * @param revisions how much earlier its first version was replaced. No line's counts for more
  * @param textBytes its size when it is unpacked
  */
 @JsonInclude(JsonInclude.Include.NON_ABSENT)
@@ -147,7 +147,7 @@ public record HistoryPage(
                             content.definitions().get(line.definition()),
                             roots),
                     replacedAt,
-                    replacedIn - line.revisions()));
+                    replacedIn - Math.min(line.revisions(), revisions)));
             replacedAt = line.committedAt();
         }
         return versions.reversed();
@@ -173,8 +173,9 @@ public record HistoryPage(
                 inline.stream().flatMap(held -> held.roots().stream().map(Subtree::ref)));
     }
 
+    /** As if all its versions had been replaced in that revision. */
     HistoryPage withReplacedIn(long revision) {
-        return new HistoryPage(file, inline, first, last, from, until, unordered, revision, revisions, textBytes);
+        return new HistoryPage(file, inline, first, last, from, until, unordered, revision, 0, textBytes);
     }
 
     private static <T> int position(Map<T, Integer> known, T value) {

@@ -9,6 +9,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Ages;
+import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.SetBack;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -166,6 +167,26 @@ final class HistoryKeeperTest {
                 .hasSize(Math.min(count - 1, 55))
                 .isSubsetOf(allVersionsIn(node.catalog().snapshot()))
                 .allMatch(version -> version.number() > 56 - count);
+    }
+
+    /** A step back of the clock is restored in that revision too, and does not apply to earlier ones. */
+    @Test
+    void allRestoredVersionsCountAsReplacedInTheRevisionOfTheRestore() {
+        keepVersions(100);
+        IntStream.range(0, 55).forEach(_ -> commitASecondLater(DEFINITION));
+        assertThat(history().pages()).isNotEmpty();
+
+        Snapshot restored = Snapshot.EMPTY.advance(
+                1000,
+                TableHistory.backedUp(store, node.catalog().snapshot()).stream()
+                        .map(record -> new Entry(record.key(), record.json(), 1000, record.roots()))
+                        .toList(),
+                List.of());
+
+        Table table = Tables.table(restored, NAME).orElseThrow();
+        assertThat(new TableHistory(store, restored, table, HistoryHorizon.ALL).kept())
+                .extracting(PastVersion::replacedIn)
+                .containsOnly(1000L);
     }
 
     @Test
