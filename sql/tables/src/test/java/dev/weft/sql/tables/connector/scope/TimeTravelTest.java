@@ -1,13 +1,16 @@
 package dev.weft.sql.tables.connector.scope;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.CommitDate;
+import dev.weft.cluster.catalog.SetBack;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
@@ -106,6 +109,20 @@ final class TimeTravelTest {
 
         assertThat(versionAt(transaction, -45)).isEqualTo(1);
         assertThatThrownBy(() -> versionAt(begin(), -45)).hasMessageContaining("no version of that time");
+    }
+
+    /** The record is added as the restore of another cluster's table adds it. */
+    @Test
+    @KnownBug(value = "restored-clock-step-refuses-other-tables", failsWith = "the clock was set back")
+    void aStepBackThatCameWithAnotherTableLeavesThisOneReadable() {
+        commitAt(-50);
+        var step = new SetBack(at(-40).toEpochMilli(), at(-60).toEpochMilli(), List.of());
+        node.catalog()
+                .update(snapshot -> Transaction.on(snapshot)
+                        .put(SetBack.PREFIX + "restored", step)
+                        .build());
+
+        assertThatCode(() -> versionAt(begin(), -45)).doesNotThrowAnyException();
     }
 
     private void commitAt(int minute) {
