@@ -190,7 +190,8 @@ public record DroppedTable(
                 table.definedAt(),
                 table.changedAt(),
                 table.keepVersions(),
-                new TableVersion(last.number(), last.committedAt(), last.operation(), definition, last.roots()));
+                new TableVersion(last.number(), last.committedAt(), last.operation(), definition, last.roots()),
+                table.sameAs());
     }
 
     /** Its record, if it is no view. */
