@@ -16,18 +16,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class GatewayTest {
-    private static final String TAKEN_UP = """
-            {"id": "q", "infoUri": "http://%1$s/q", "nextUri": "http://%1$s/next", "stats": {"state": "RUNNING"}}""";
-
     @ParameterizedTest
     @CsvSource({"200, true", "404, false"})
     void aStatementIsLostIfTheGatewayTookItUpAndThenDoesNotKnowIt(int firstStatus, boolean lost)
             throws IOException, SQLException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         String address = "127.0.0.1:" + server.getAddress().getPort();
+        String takenUp = """
+            {"id": "q", "infoUri": "http://%1$s/q", "nextUri": "http://%1$s/next", "stats": {"state": "RUNNING"}}""".formatted(address);
         server.createContext("/", exchange -> {
             int status = exchange.getRequestMethod().equals("POST") ? firstStatus : 404;
-            byte[] body = (status == 200 ? TAKEN_UP.formatted(address) : "Query not found").getBytes(UTF_8);
+            byte[] body = (status == 200 ? takenUp : "Query not found").getBytes(UTF_8);
             exchange.getResponseHeaders().add("Content-Type", status == 200 ? "application/json" : "text/plain");
             exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
