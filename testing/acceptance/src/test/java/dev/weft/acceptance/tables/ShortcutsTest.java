@@ -368,6 +368,19 @@ class ShortcutsTest {
     }
 
     @Test
+    void tryDoesNotCatchAnOperandThatAQuerySkips() {
+        String lookup = "SELECT try(coalesce(nullif(kind, 0) + 10 / kind, 5)) FROM items WHERE id = 7";
+        PlainClient.Outcome expected = ordinary.run(lookup).outcome();
+        direct.run(lookup);
+        SoftAssertions.assertSoftly(softly -> compare(
+                softly, "SELECT coalesce(try(kind + 10 / kind), 5) FROM items WHERE id = $", List.of("1", "7")));
+
+        for (int repeat = 0; repeat < 5; repeat++) {
+            assertThat(direct.run(lookup).outcome()).isEqualTo(expected);
+        }
+    }
+
+    @Test
     void oneWhoWaitsCanCancelAndCanAskTwice() {
         String sql = JOIN.formatted(31);
         JsonNode first = sharing.post(sql);

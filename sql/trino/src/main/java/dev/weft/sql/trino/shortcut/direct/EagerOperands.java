@@ -1,11 +1,14 @@
 package dev.weft.sql.trino.shortcut.direct;
 
+import static io.trino.operator.scalar.TryFunction.TRY_FUNCTION_NAME;
+
 import io.trino.sql.ir.Bind;
 import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.ExpressionRewriter;
 import io.trino.sql.ir.ExpressionTreeRewriter;
+import io.trino.sql.ir.IrUtils;
 import io.trino.sql.ir.Lambda;
 import io.trino.sql.ir.Let;
 import io.trino.sql.ir.Reference;
@@ -30,6 +33,22 @@ final class EagerOperands extends ExpressionRewriter<Void> {
     /** @param expression whose lambdas capture nothing any more */
     static Expression in(Expression expression, SymbolAllocator symbols) {
         return ExpressionTreeRewriter.rewriteWith(new EagerOperands(symbols), expression);
+    }
+
+    /**
+     * Whether a {@code TRY} could catch the failure of an operand that a query skips, and so give NULL for a value. That cannot happen to
+     * its outermost call, which is NULL either way.
+     */
+    static boolean couldChange(Expression expression) {
+        return IrUtils.preOrder(expression)
+                .filter(part -> part instanceof Call call
+                        && call.function().name().functionName().equals(TRY_FUNCTION_NAME))
+                .flatMap(attempt -> attempt.children().stream())
+                .flatMap(lambda -> lambda.children().stream())
+                .flatMap(body -> body.children().stream())
+                .flatMap(IrUtils::preOrder)
+                .anyMatch(part -> part instanceof Call call
+                        && !call.arguments().stream().skip(1).allMatch(EagerOperands::computesNothing));
     }
 
     @Override

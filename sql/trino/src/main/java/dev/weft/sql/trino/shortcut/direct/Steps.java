@@ -57,7 +57,10 @@ record Steps(PlannerContext planner, PageFunctionCompiler compiler, LookupScan.S
                 && nodes.stream().allMatch(Steps::isKnown)
                 && (nodes.stream().noneMatch(TableScanNode.class::isInstance)
                         || nodes.stream().anyMatch(FilterNode.class::isInstance))
-                && sizeOf(plan) <= PARTS_MAX;
+                && sizeOf(plan) <= PARTS_MAX
+                && ExpressionExtractor.extractExpressions(plan).stream()
+                        .map(Slots::asSymbols)
+                        .noneMatch(EagerOperands::couldChange);
     }
 
     /** The number of operations in a draft's expressions. */
