@@ -13,4 +13,4 @@
 
 **Fix.** A view belongs to the user with whose rights it runs, so its replacer becomes its owner, as a model's does already. Its grants stay. To keep the old owner's rights instead would let a schema's owner borrow those of anyone who has a view there. The test fails on the code before the fix.
 
-**Cost.** The old owner needs a grant to read the view. The upgrade, and a restore of an older backup, pass on each view that was replaced earlier, and log its name; `ReplacedViewsTest` tries that step by itself.
+**Cost.** The old owner needs a grant to read the view, and to train her models of it. No grant lets others read her own views of it again, since she can no longer share it; its new owner must replace those too. The upgrade, and a restore of an older backup, pass on each view that was replaced earlier, and log its name; `ReplacedViewsTest` tries that step by itself.

@@ -183,3 +183,19 @@ SELECT * FROM inner_order;
 TABLE inner_unused;
 > id
 > 1
+
+-- The alias of a function that passes nothing on covers all its columns.
+CREATE TABLE loads AS SELECT 1 AS gross, 2 AS tare, 'x' AS note;
+> changed: 1
+CREATE VIEW alias_list AS SELECT g FROM TABLE(exclude_columns(TABLE(loads), DESCRIPTOR(note))) e (g, t);
+CREATE VIEW alias_star AS SELECT 1 AS g, 2 AS t UNION ALL SELECT e.* FROM TABLE(exclude_columns(TABLE(loads), DESCRIPTOR(note))) e;
+CREATE VIEW alias_name AS SELECT e.gross FROM TABLE(exclude_columns(TABLE(loads), DESCRIPTOR(note))) e;
+CREATE OR REPLACE TABLE loads AS SELECT tare, gross, note FROM loads;
+> changed: 1
+SELECT * FROM alias_list;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.alias_list': it is stale, since columns of exclude_columns were dropped, renamed or reordered; replace the view
+SELECT * FROM alias_star;
+> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.alias_star': it is stale, since columns of exclude_columns were dropped, renamed or reordered; replace the view
+TABLE alias_name;
+> gross
+> 1

@@ -119,6 +119,11 @@ final class NotedSources implements ViewSources {
     }
 
     @Override
+    public void passesNothingOn(Node function) {
+        wholeRows.passesNothingOn(function);
+    }
+
+    @Override
     public void refuseIfLost(Node relation, QualifiedName name) {
         lost.refuse(relation, name);
     }

@@ -162,9 +162,14 @@ public final class ViewMends {
     private static RelationType asItWas(Object analyzer, Node source, RelationType columns) {
         List<Field> all = List.copyOf(columns.getAllFields());
         int judged = all.size();
-        if (source instanceof TableFunctionInvocation call && !SOURCES.get().knowsPassedColumns(call)) {
+        if (source instanceof TableFunctionInvocation call) {
             Analysis analysis = PrivateField.read(PrivateField.read(analyzer, "this$0"), "analysis");
-            judged = analysis.getTableFunctionAnalysis(call).getProperColumnsCount();
+            int own = analysis.getTableFunctionAnalysis(call).getProperColumnsCount();
+            if (own == all.size()) {
+                SOURCES.get().passesNothingOn(call);
+            } else if (!SOURCES.get().knowsPassedColumns(call)) {
+                judged = own;
+            }
         }
         Set<String> former = Set.copyOf(SOURCES.get()
                 .formerColumns(

@@ -17,6 +17,9 @@ interface ViewSources {
         return true;
     }
 
+    /** Tells, before {@link #formerColumns} is asked, that all a table function's columns are its own. */
+    default void passesNothingOn(Node function) {}
+
     /** Fails if a name that a relation of the query lacks is known to have meant one of its columns. */
     default void refuseIfLost(Node relation, QualifiedName name) {}
 

@@ -16,6 +16,7 @@ import java.util.Set;
 /** The relations of a query whose columns count without being named: they are taken by their places, or all compared. */
 final class WholeRows {
     private final Set<Node> taken = Sets.newIdentityHashSet();
+    private final Set<Node> takenByAlias = Sets.newIdentityHashSet();
 
     WholeRows(Query query) {
         visit(query, true);
@@ -23,6 +24,13 @@ final class WholeRows {
 
     boolean areTakenFrom(Node source) {
         return taken.contains(source);
+    }
+
+    /** A function's alias covers only its own columns. Once those are known to be all, what takes them takes its whole rows. */
+    void passesNothingOn(Node function) {
+        if (takenByAlias.contains(function)) {
+            taken.add(function);
+        }
     }
 
     private void visit(Node node, boolean isTaken) {
@@ -33,17 +41,19 @@ final class WholeRows {
             boolean all = taken.contains(select) || DeducedSources.compares(select);
             DeducedSources.starsOf(select)
                     .filter(star -> all || !star.getAliases().isEmpty())
-                    .flatMap(star -> DeducedSources.under(star, select)
-                            .filter(from ->
-                                    DeducedSources.functionCalledBy(star, from).isEmpty()))
-                    .forEach(taken::add);
+                    .forEach(star -> DeducedSources.under(star, select)
+                            .forEach(from -> DeducedSources.functionCalledBy(star, from)
+                                    .ifPresentOrElse(takenByAlias::add, () -> taken.add(from))));
+        }
+        if (node instanceof AliasedRelation aliased && aliased.getColumnNames() != null) {
+            takenByAlias.add(aliased.getRelation());
         }
         boolean takesParts = takesParts(node, taken.contains(node));
         Node parent = node instanceof ExistsPredicate exists ? exists.getSubquery() : node;
         parent.getChildren().forEach(part -> visit(part, takesParts));
     }
 
-    /** A use of a named query is a source of its own, and so is a function's result, whose alias covers only columns that keep their places. */
+    /** A use of a named query is a source of its own, and so is a function's result. */
     private static boolean takesParts(Node node, boolean isTaken) {
         return switch (node) {
             case QuerySpecification _, ExistsPredicate _, TableFunctionInvocation _ -> false;
