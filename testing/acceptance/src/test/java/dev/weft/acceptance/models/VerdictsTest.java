@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -239,6 +240,8 @@ final class VerdictsTest {
                 "SELECT id, x, y FROM clean WHERE id > 100",
                 "SELECT id, x, y FROM nights JOIN (SELECT id FROM clean WHERE z > 0) USING (id)",
                 "TABLE nights UNION ALL SELECT -id, z, y FROM clean",
+                "SELECT id, x, y FROM nights JOIN (SELECT id + 10 AS id FROM clean) USING (id)",
+                "SELECT id, x, y FROM TABLE(exclude_columns(TABLE(clean), DESCRIPTOR(z))) WHERE id > 100",
                 "SELECT id, sin(id) AS x, y FROM clean"
             })
     void aQueryThatOnlyChoosesOtherRowsOrWordsChangesNothing(String query) {
@@ -246,6 +249,42 @@ final class VerdictsTest {
         assertThat(row(sql, "ALTER MODEL judged REFIT AS " + query))
                 .containsEntry("changes", List.of())
                 .containsEntry("published", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        id % 4 = 1                               | id % 4 = 2
+        id / 700                                 | CAST(id AS double) / 700
+        TRY_CAST(x AS bigint)                    | TRY_CAST(x AS double)
+        id IN (SELECT id / 2 FROM clean)         | 2 * id IN (SELECT id / 2 FROM clean)
+        lag(IF(y, x)) OVER (ORDER BY id)         | lag(IF(y, x)) IGNORE NULLS OVER (ORDER BY id)""")
+    void formulasThatLookAlikeAreToldApart(String was, String now) {
+        train("holdout = 0.3", "id, x, y");
+        String refit = "ALTER MODEL judged REFIT AS SELECT id, x, %s AS f, y FROM nights";
+        sql.run(refit.formatted(was));
+        assertThat(row(sql, refit.formatted(now)).toString()).contains("f: starts afresh");
+    }
+
+    @Test
+    void aFormulaStaysWhenAUnionBelowItGainsABranch() {
+        train("holdout = 0.3", "id, x, y");
+        String refit = "ALTER MODEL judged REFIT AS SELECT id, x, 2 * x AS f, y FROM (%s)";
+        sql.run(refit.formatted("TABLE nights"));
+        assertThat(row(sql, refit.formatted("TABLE nights UNION ALL SELECT -id, z, y FROM clean")))
+                .containsEntry("changes", List.of("NULL where an input to score lacks it: f"))
+                .containsEntry("published", true);
+    }
+
+    @Test
+    @KnownBug(value = "refit-overlooks-an-id-of-the-same-name-in-another-table", failsWith = "the changes of the refit")
+    void anIdFromTheOtherSideOfAJoinSplitsAnew() {
+        train("holdout = 0.3", "id, x, y");
+        String refit =
+                "ALTER MODEL judged REFIT AS SELECT %s.id, n.x, n.y FROM nights n JOIN clean c ON c.id = n.id %% 300 + 1";
+        sql.run(refit.formatted("n"));
+        assertThat(row(sql, refit.formatted("c")).toString())
+                .as("the changes of the refit")
+                .contains("split anew");
     }
 
     @Test

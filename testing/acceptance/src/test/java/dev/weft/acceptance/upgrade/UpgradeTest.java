@@ -88,6 +88,7 @@ final class UpgradeTest {
                 printsWhatTheOldBuildPrinted(release, admin);
                 if (release.equals("377fade0")) {
                     weightsForWholeTimesAreNotPublishedForCutOnes(cluster, admin);
+                    norAreThoseWhoseQueryCutsTimes(admin);
                 }
             }
         }
@@ -114,6 +115,20 @@ final class UpgradeTest {
                         "code: starts afresh");
         assertThat(sql.value(scores.formatted("daily"))).isEqualTo(before);
         sql.execute("TRAIN MODEL daily TO VERSION 20");
+    }
+
+    /** A view with such a cast takes the place of the model's table. */
+    private static void norAreThoseWhoseQueryCutsTimes(Sql sql) {
+        sql.execute("ALTER TABLE examples RENAME TO stored");
+        String view =
+                "CREATE OR REPLACE VIEW examples AS SELECT signal, x1 + 0 * length(%s AS varchar(%d))) AS x1 FROM stored";
+        for (String cast : List.of("CAST(", "TRY_CAST(")) {
+            sql.execute(view.formatted(cast + "CAST(day AS timestamp with time zone)", 10));
+            assertThatThrownBy(() -> sql.execute("TRAIN MODEL program FOR 1 ITERATIONS"))
+                    .hasMessageContainingAll("'x1'", "since the upgrade", "REFIT");
+        }
+        sql.execute(view.formatted("CAST(CAST(day AS timestamp with time zone)", 255));
+        sql.execute("TRAIN MODEL program FOR 1 ITERATIONS");
     }
 
     private static boolean isBeforeFormat3(String release) {

@@ -72,8 +72,10 @@ final class SourceDatabase implements SourceEngine {
         Model model = last.model();
         boolean splitsById = model.options().holdout().isPresent()
                 && model.options().encoding().id().isPresent();
-        return splitsById || model.definition().transform().isPresent()
-                ? new TypeChanges(queries, requireNonNull(expressions), last, model.encoding(store), today).find()
+        boolean typesCount = splitsById || model.definition().transform().isPresent();
+        return typesCount || last.source().predatesFormat4()
+                ? new TypeChanges(queries, requireNonNull(expressions), last, model.encoding(store), today)
+                        .find(typesCount)
                 : Optional.empty();
     }
 

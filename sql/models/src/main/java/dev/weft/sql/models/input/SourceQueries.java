@@ -87,6 +87,12 @@ final class SourceQueries {
                 .toList();
     }
 
+    /** The positions of the columns that are computed by a cast whose result format 4 has changed. */
+    List<Integer> withChangedCasts(FrozenQuery source) {
+        return translated(
+                () -> engine().withChangedCasts(statement(source, source.query().sql())));
+    }
+
     /** The types that a model's own query had for one job. Those over attached tables were recorded, since the tables may be gone. */
     Map<String, String> typesOf(FrozenQuery written) {
         return AttachedSource.of(written, store)

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,38 +66,58 @@ final class TypeChanges {
         deciding = Holdout.decidingColumns(encoding);
     }
 
-    Optional<TypeChange> find() {
+    /** @param typesCount whether new types can alter what the model reads, and not only an upgrade */
+    Optional<TypeChange> find(boolean typesCount) {
         FrozenQuery before = last.source()
                 .running(last.model().definition().source().runAs(today.query().user()));
-        Map<String, String> oldTypes = knownTypesOf(before);
+        Map<String, String> oldTypes = typesCount ? knownTypesOf(before) : Map.of();
         List<SourceColumn> columns = queries.columns(today);
         return Stream.concat(
                         ofColumns(before, paired(oldTypes, columns)).stream(),
-                        ofUpgrade(oldTypes.isEmpty() ? SourceQueries.types(columns) : oldTypes).stream())
+                        ofUpgrade(oldTypes.isEmpty() ? SourceQueries.types(columns) : oldTypes, columns).stream())
                 .reduce(TypeChange::and);
     }
 
-    /** A version from before format 4 was trained on texts that some casts no longer give. */
-    private Optional<TypeChange> ofUpgrade(Map<String, String> types) {
-        if (transform.isEmpty() || !last.source().predatesFormat4()) {
+    /** A version from before format 4 was trained on texts that some casts no longer give, in its query or in its TRANSFORM. */
+    private Optional<TypeChange> ofUpgrade(Map<String, String> types, List<SourceColumn> columns) {
+        if (!last.source().predatesFormat4()) {
             return Optional.empty();
         }
-        List<String> altered = expressions
-                .compile(
-                        transform.get(),
-                        encoding.columns(),
-                        types.entrySet().stream()
-                                .map(column -> new ColumnMetadata(
-                                        column.getKey(), queries.engine().type(column.getValue())))
-                                .toList(),
-                        SourceStatements.settings(last.model().definition().source(), Instant.now()))
-                .withChangedCasts();
+        List<String> cut = queries.withChangedCasts(today).stream()
+                .map(position -> columns.get(position).name())
+                .toList();
+        Predicate<String> isCut = name -> cut.stream().anyMatch(ColumnSpelling.matching(name));
+        List<ColumnMetadata> input = transform.isEmpty()
+                ? List.of()
+                : types.entrySet().stream()
+                        .map(column -> new ColumnMetadata(
+                                column.getKey(), queries.engine().type(column.getValue())))
+                        .toList();
+        List<String> altered = transform.isEmpty()
+                ? encoding.columns().stream().filter(isCut).toList()
+                : Stream.concat(
+                                compiled(encoding.columns(), input).withChangedCasts().stream(),
+                                encoding.columns().stream()
+                                        .filter(name -> !cut.isEmpty()
+                                                && compiled(List.of(name), input).columnsRead().stream()
+                                                        .anyMatch(position -> isCut.test(input.get(position)
+                                                                .getName()))))
+                        .distinct()
+                        .toList();
         return altered.stream()
                 .findFirst()
                 .map(name -> new TypeChange(
                         "'%s' is cast to a short text, which is cut since the upgrade".formatted(name),
                         altered,
                         false));
+    }
+
+    private RowExpressions.Projection compiled(List<String> wanted, List<ColumnMetadata> input) {
+        return expressions.compile(
+                transform.orElseThrow(),
+                wanted,
+                input,
+                SourceStatements.settings(last.model().definition().source(), Instant.now()));
     }
 
     private Optional<TypeChange> ofColumns(FrozenQuery before, List<Column> columns) {

@@ -66,7 +66,7 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
     }
 
     private List<List<Object>> checksum(SourceQuery query, List<String> columns) {
-        String sum = "to_hex(checksum(ROW(%s)))".formatted(SourceStatements.quoted(columns));
+        String sum = checksumOfRows(SourceStatements.quoted(columns));
         return queries.rows(SourceStatements.of(tables.running(query), select(sum, query.sql())));
     }
 
@@ -109,6 +109,11 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
                 .filter(test -> (Boolean) differs.get(test))
                 .mapToObj(names::get)
                 .toList();
+    }
+
+    /** The hash of a row is a weighted sum of its fields' hashes. Unless it is hashed again, values could change rows unseen. */
+    static String checksumOfRows(String fields) {
+        return "to_hex(checksum(\"$operator$xx_hash_64\"(ROW(%s))))".formatted(fields);
     }
 
     static String select(String list, String query) {

@@ -129,20 +129,15 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
         InnerReads.noteForCommand(before.description.uses().stream()
                 .map(use -> use.name().toString())
                 .toList());
-        Function<String, String> value = name -> {
-            String type = before.typeOf(name);
-            return "TRY_CAST(%s AS %s)"
-                    .formatted(
-                            SourceStatements.quoted(name),
-                            FittedTypes.readsAs(after.typeOf(name), type) ? type : "varchar");
-        };
+        Function<String, String> value = name -> "TRY_CAST(%s AS %s)"
+                .formatted(SourceStatements.quoted(name), commonType(before.typeOf(name), after.typeOf(name)));
         // Values that have only changed places are other values too, so each is summed with the rest of its row.
         String rest = Stream.concat(
                         Stream.of("0"),
                         alike.stream().limit(COLUMNS_THAT_TELL_ROWS_APART).map(value))
                 .collect(Collectors.joining(", "));
         List<String> sums = suspects.stream()
-                .map(name -> "to_hex(checksum(ROW(%s, %s)))".formatted(value.apply(name), rest))
+                .map(name -> Derivations.checksumOfRows(value.apply(name) + ", " + rest))
                 .toList();
         List<Object> were = row(before, sums);
         List<Object> are = row(after, sums);
@@ -150,6 +145,14 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
                 .filter(at -> were.get(at) == null || !were.get(at).equals(are.get(at)))
                 .mapToObj(suspects::get)
                 .toList();
+    }
+
+    /** The old type, unless that would round away new fractions. */
+    private static String commonType(String was, String now) {
+        if (!FittedTypes.readsAs(now, was)) {
+            return "varchar";
+        }
+        return was.matches("tinyint|smallint|integer|bigint") && now.matches("real|double|decimal.*") ? now : was;
     }
 
     private List<Object> row(Side side, List<String> sums) {

@@ -25,6 +25,9 @@ public interface InternalQueries {
      */
     List<Set<String>> formulas(InternalQuery query);
 
+    /** The positions of the columns that are computed by a cast whose result format 4 has changed. It does not run the query. */
+    List<Integer> withChangedCasts(InternalQuery query);
+
     /** A query's failure and its causes, outermost first, each as the type that it had on the node that threw it. */
     List<RemoteFailure> causesOf(Throwable failure);
 

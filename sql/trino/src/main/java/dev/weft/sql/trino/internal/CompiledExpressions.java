@@ -44,7 +44,6 @@ import io.trino.sql.analyzer.RelationType;
 import io.trino.sql.analyzer.Scope;
 import io.trino.sql.gen.PageFunctionCompiler;
 import io.trino.sql.ir.Call;
-import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.ExpressionRewriter;
@@ -246,9 +245,7 @@ public final class CompiledExpressions implements RowExpressions {
     }
 
     private static boolean hasChangedCast(Expression expression) {
-        return IrUtils.preOrder(expression)
-                .anyMatch(part -> part instanceof Cast cast
-                        && TextMends.mayChange(cast.expression().type(), cast.type()));
+        return IrUtils.preOrder(expression).anyMatch(TextMends::isChangedCast);
     }
 
     private static TrinoException notOfOneRow(String what) {

@@ -20,6 +20,7 @@ import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
+import dev.weft.sql.trino.mend.TextMends;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.plan.FormulasOfColumns;
 import dev.weft.sql.trino.plan.SettingsOfColumns;
@@ -86,7 +87,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the system's own queries through the same dispatcher, limits and access checks as a client's. */
@@ -165,6 +168,20 @@ public final class GatewayQueries implements InternalQueries {
 
     @Override
     public List<Set<String>> formulas(InternalQuery query) {
+        return formulas(query, _ -> false);
+    }
+
+    @Override
+    public List<Integer> withChangedCasts(InternalQuery query) {
+        List<Set<String>> plain = formulas(query);
+        List<Set<String>> marked = formulas(query, TextMends::isChangedCast);
+        return IntStream.range(0, plain.size())
+                .filter(column -> !plain.get(column).equals(marked.get(column)))
+                .boxed()
+                .toList();
+    }
+
+    private List<Set<String>> formulas(InternalQuery query, Predicate<io.trino.sql.ir.Expression> isMarked) {
         Metadata metadata = trino.getInstance(Metadata.class);
         var coercion = new TypeCoercion(trino.getInstance(PlannerContext.class).getTypeManager()::getType);
         return inSession(
@@ -172,7 +189,8 @@ public final class GatewayQueries implements InternalQueries {
                 (session, parsed) -> new FormulasOfColumns(
                                 (table, column) -> metadata.getColumnMetadata(session, table, column)
                                         .getName(),
-                                coercion)
+                                coercion,
+                                isMarked)
                         .of(unoptimizedPlan(session, parsed)));
     }
 

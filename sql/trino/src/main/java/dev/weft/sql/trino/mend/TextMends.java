@@ -11,6 +11,7 @@ import io.airlift.slice.Slice;
 import io.trino.metadata.OperatorNameUtil;
 import io.trino.operator.scalar.ChoicesSpecializedSqlScalarFunction;
 import io.trino.operator.scalar.SpecializedSqlScalarFunction;
+import io.trino.operator.scalar.TryCastFunction;
 import io.trino.spi.function.BoundSignature;
 import io.trino.spi.function.InvocationConvention;
 import io.trino.spi.function.OperatorType;
@@ -22,6 +23,9 @@ import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.VarcharType;
 import io.trino.spi.type.Varchars;
+import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Cast;
+import io.trino.sql.ir.Expression;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -35,6 +39,9 @@ public final class TextMends {
     /** The text of a timestamp without a fraction or a zone. */
     private static final int TIMESTAMP_LENGTH = "2026-01-01 00:00:00".length();
 
+    /** No time is longer, with its fraction and the name of any zone. */
+    private static final int ZONED_LENGTH_MAX = 80;
+
     private TextMends() {}
 
     /** Computes on this thread with these casts as they were before format 4, for the versions that were trained on their texts. */
@@ -42,12 +49,25 @@ public final class TextMends {
         return ScopedValue.where(UNMENDED, true).call(computation::get);
     }
 
-    /** Whether the mends can change the result of a cast, or of a part of it. */
-    public static boolean mayChange(Type from, Type to) {
+    /** Whether this is a cast of which the mends can change the result, or a part of it. */
+    public static boolean isChangedCast(Expression expression) {
+        return switch (expression) {
+            case Cast cast -> mayChange(cast.expression().type(), cast.type());
+            case Call call ->
+                call.function().name().functionName().equals(TryCastFunction.TRY_CAST_FUNCTION_NAME)
+                        && mayChange(call.arguments().getFirst().type(), call.type());
+            default -> false;
+        };
+    }
+
+    private static boolean mayChange(Type from, Type to) {
         if (to instanceof VarcharType text) {
             return from instanceof TimestampType time
                     ? text.getLength().filter(length -> length < lengthOf(time)).isPresent()
-                    : !text.isUnbounded() && ignoresLength(from);
+                    : ignoresLength(from)
+                            && text.getLength()
+                                    .filter(length -> length < ZONED_LENGTH_MAX)
+                                    .isPresent();
         }
         if (from instanceof CharType longer && to instanceof CharType shorter) {
             return shorter.getLength() < longer.getLength();

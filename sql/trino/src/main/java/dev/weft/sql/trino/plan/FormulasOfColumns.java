@@ -2,9 +2,15 @@ package dev.weft.sql.trino.plan;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import io.trino.metadata.GlobalFunctionCatalog;
 import io.trino.metadata.TableHandle;
+import io.trino.operator.scalar.TryCastFunction;
 import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.function.CatalogSchemaFunctionName;
+import io.trino.spi.function.OperatorType;
 import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Coalesce;
@@ -19,20 +25,26 @@ import io.trino.sql.planner.OrderingScheme;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.optimizations.PlanNodeSearcher;
 import io.trino.sql.planner.plan.AggregationNode;
+import io.trino.sql.planner.plan.ApplyNode;
 import io.trino.sql.planner.plan.GroupIdNode;
+import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SetOperationNode;
+import io.trino.sql.planner.plan.TableFunctionNode;
 import io.trino.sql.planner.plan.TableScanNode;
 import io.trino.sql.planner.plan.UnnestNode;
 import io.trino.sql.planner.plan.WindowNode;
 import io.trino.type.TypeCoercion;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -41,17 +53,30 @@ import java.util.stream.Stream;
  */
 public final class FormulasOfColumns {
     private static final String GENERATED = "generated";
+    private static final int COMBINATIONS_MAX = 64;
+
+    /** Their results depend on their types, also where their arguments were only widened. */
+    private static final Set<CatalogSchemaFunctionName> TYPED_CALLS = Set.of(
+            GlobalFunctionCatalog.builtinFunctionName(OperatorType.DIVIDE),
+            GlobalFunctionCatalog.builtinFunctionName(TryCastFunction.TRY_CAST_FUNCTION_NAME));
 
     private final SetMultimap<Symbol, String> formulas = HashMultimap.create();
     private final BiFunction<TableHandle, ColumnHandle, String> names;
     private final TypeCoercion coercion;
+    private final Predicate<Expression> isMarked;
+    private final Set<Set<Expression>> joinKeys = new HashSet<>();
 
-    public FormulasOfColumns(BiFunction<TableHandle, ColumnHandle, String> names, TypeCoercion coercion) {
+    /** @param isMarked gives the operations that it picks another digest, and so all columns that are computed from them */
+    public FormulasOfColumns(
+            BiFunction<TableHandle, ColumnHandle, String> names,
+            TypeCoercion coercion,
+            Predicate<Expression> isMarked) {
+        this.isMarked = isMarked;
         this.names = names;
         this.coercion = coercion;
     }
 
-    /** For each column, the digests of its formulas. It has several if the branches of a union differ. */
+    /** For each column, the digests of its formulas. It has several if the branches of a union differ, or the keys of a join's USING. */
     public List<Set<String>> of(PlanNode plan) {
         follow(plan);
         return plan.getOutputSymbols().stream().map(this::of).toList();
@@ -66,6 +91,21 @@ public final class FormulasOfColumns {
             case ProjectNode project ->
                 project.getAssignments().forEach((column, value) -> formulas.putAll(column, of(value, 0)));
             case SetOperationNode operation -> operation.getSymbolMapping().forEach(this::noteCopy);
+            case JoinNode join ->
+                join.getCriteria()
+                        .forEach(keys -> joinKeys.add(Set.of(
+                                keys.getLeft().toSymbolReference(),
+                                keys.getRight().toSymbolReference())));
+            case ApplyNode subquery ->
+                subquery.getSubqueryAssignments()
+                        .forEach((column, test) ->
+                                note(column, test.getClass().getSimpleName(), ofColumns(test.inputs().stream())));
+            case TableFunctionNode function
+            when function.getName().equals("exclude_columns") ->
+                Streams.forEachPair(
+                        function.getProperOutputs().stream(),
+                        function.getTableArgumentProperties().getFirst().requiredColumns().stream(),
+                        this::noteCopy);
             case GroupIdNode sets -> sets.getGroupingColumns().forEach(this::noteCopy);
             case AggregationNode groups ->
                 groups.getAggregations()
@@ -81,6 +121,8 @@ public final class FormulasOfColumns {
                         .forEach((column, function) -> note(
                                 column,
                                 function.getResolvedFunction().name(),
+                                function.isIgnoreNulls(),
+                                function.isDistinct(),
                                 ofAll(function.getArguments(), 0),
                                 ofColumns(window.getPartitionBy().stream()),
                                 ofOrder(window.getOrderingScheme()),
@@ -116,12 +158,11 @@ public final class FormulasOfColumns {
             case Cast cast
             when coercion.canCoerce(cast.expression().type(), cast.type()) -> of(cast.expression(), depth);
             // A join's USING makes one of these.
-            case Coalesce choice -> {
-                List<List<String>> operands = ofAll(choice.operands(), depth);
-                yield Set.copyOf(operands).size() == 1
-                        ? Set.copyOf(operands.getFirst())
-                        : Set.of(digest("coalesce", operands));
-            }
+            case Coalesce choice
+            when joinKeys.contains(Set.copyOf(choice.operands())) ->
+                choice.operands().stream()
+                        .flatMap(key -> of(key, depth).stream())
+                        .collect(Collectors.toSet());
             case Let let -> {
                 formulas.putAll(let.name(), of(let.value(), depth));
                 yield of(let.body(), depth);
@@ -133,12 +174,30 @@ public final class FormulasOfColumns {
                                 argument, "argument", depth, lambda.arguments().indexOf(argument)));
                 yield of(lambda.body(), depth + 1);
             }
-            default -> Set.of(digest(operationOf(expression), ofAll(expression.children(), depth)));
+            default -> ofOperation(expression, depth);
         };
+    }
+
+    /** One formula for each choice among those of its operands, so that a further branch of a union only adds some. */
+    private Set<String> ofOperation(Expression expression, int depth) {
+        List<Set<String>> operands = expression.children().stream()
+                .map(operand -> of(operand, depth))
+                .toList();
+        List<Object> operation = List.of(operationOf(expression), isMarked.test(expression));
+        return operands.stream().mapToDouble(Set::size).reduce(1, (a, b) -> a * b) > COMBINATIONS_MAX
+                ? Set.of(digest(
+                        operation,
+                        operands.stream().map(FormulasOfColumns::sorted).toList()))
+                : Sets.cartesianProduct(operands).stream()
+                        .map(choice -> digest(operation, choice))
+                        .collect(Collectors.toSet());
     }
 
     private static Object operationOf(Expression expression) {
         return switch (expression) {
+            case Call call
+            when TYPED_CALLS.contains(call.function().name()) ->
+                List.of(call.function().name(), call.type());
             case Call call -> call.function().name();
             case Cast cast -> cast.type();
             case Constant constant -> constant;
