@@ -26,3 +26,7 @@ In JSON, where only dates are guessed from strings, it escapes such a text's fir
 
 That leaves [texts in which no quote is needless](bugs/unloaded-texts-come-back-as-arrays.md), and [headers that cannot be signed](bugs/one-quoted-column-stays-text.md). Their bytes are those of other programs' arrays and numbers.
 We first read the second kind as text, which changed those programs' files. Now both load as values, and the unload refuses to write them.
+
+## The round trip on 377fade0
+
+`RoundTripTest` finds W9 there ("its footer is too long") and W19, in CSV and in JSON Lines. Its case of W11 fails earlier, on W20's `number`. `UnloadTest.parquetRefusesATimeBeyondItsNanoseconds` finds W11 alone.

@@ -431,7 +431,7 @@ All three ran out of time, and most of their finds were shown only once.
 
 Nobody has followed these leads:
 
-- Of two CSV files that were joined, the second's header, in another order, was loaded as a row.
+- Of two CSV files that were joined, the second's header, in another order, was loaded as a row. That has been [fixed since](bugs/second-header-was-loaded-as-a-row.md).
 - Draining a dead gateway and starting its successor took 132 and 141 s.
 
 The finds on accounts, and three more from an independent test of the views' fix, have [their files](bugs/README.md).

@@ -13,6 +13,12 @@
 
 `StoreFaultsTest` fails each request of each statement in turn, so that the next such place is found without reading for it.
 
+**The unsampled run**, on bb4019ec and a busy machine, passed 39 of its 44 cases and found no fault. Time ran out before the other 5, whose faults have only been sampled: a drop through a service, a drop of a registered table, the search for a registered table's orphans, a listing of Parquet, a drop of Parquet.
+It had three parts. The six commands and the first four statements ran in turn, which was too slow, so we ended their node during the fifth. That one and 22 others then ran seven at a time, and those that read other tables ran in turn again.
+The last two parts failed 3,209 requests in their finished cases; the first did not count them.
+
+**On 377fade0** the suite's sample failed 8 of 20 cases. Among them were U11 (both expiries lost a manifest), U1 (the drop and the search for orphans of a registered table) and R7 (a cut listing cost a backup its files).
+
 ## Expiry
 
 | Weighed, and not built | Why not |
