@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,15 @@ final class UnusualStatementsTest {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("long_json_path")) {
             assertThat(sql.longValue("SELECT t.j.a.bigint() FROM (VALUES JSON '{\"a\": 9}') t(j)"))
                     .isEqualTo(9);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "method-in-a-window-is-refused", failsWith = "not registered")
+    void aWindowIsOrderedByAMethodOfAColumn() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("method_in_window")) {
+            assertThat(sql.longValue("SELECT rank() OVER (ORDER BY s.length()) FROM (VALUES 'a') t(s)"))
+                    .isEqualTo(1);
         }
     }
 
