@@ -31,3 +31,18 @@ To settle that, `weft bench desk --seconds 90 --seed 1` ran in the same way.
 | The whole statement | 2,313, 2,488, 2,966 | 3,080, 2,703, 3,111 |
 
 The ranges overlap, and the loss did not show again. Lookups were not timed.
+
+## 1b71c9bb against 377fade0
+
+`weft bench desk --seconds 45 --seed 1` and `weft bench appends --appends 200 --seed 1` ran in the same way.
+
+| | 377fade0 | 1b71c9bb |
+|---|---|---|
+| `desk`, steady samples a second | 2,454, 2,482, 3,642 | 2,945, 2,647, 2,984 |
+| `desk`, the whole statement | 1,768, 1,947, 3,111 | 2,425, 2,121, 2,273 |
+| A lookup at rest, ms | 37.1, 34.1, 35.4 | 28.5, 33.8, 27.1 |
+| A lookup beside appends, ms | 47.5, 41.3, 40.7 | 42.8, 32.3, 34.3 |
+| A scan at rest, ms | 189, 162, 168 | 196, 182, 157 |
+
+Nothing became slower by more than the runs differ. We claim no gain either, since the host kept the first run waiting.
+This build lacks the jury of three, which makes the only gateway of three workers wait for two of them in each statement. That was not timed, nor was the check of CSV for a second header.

@@ -5,9 +5,9 @@ Those that are open or unsettled have not got there yet.
 
 | Number | Outcome | Evidence, and what is left |
 |---|---|---|
-| N1 | open | A second reader accepts the argument in journal/losses-without-a-fix.md for three gateways, and for the only gateway's lost changes. It does not show that the only gateway must answer stale beside three workers: a jury of three keeps the three premises, and the reproduction that it cites has four. `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit` |
+| N1 | open | Fixed for the only gateway beside three workers (`JurySimulationTest`, 70,000 schedules). Left: several gateways with fewer than three workers, and the only gateway with at most two, with four, or with three of which two share another rack or machine. journal/losses-without-a-fix.md argues that those have no fix. `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit` |
 | N2 | open | The catalog now holds each node's mount too, which covers new containers (`MountGuardTest`, `MountedDiskTest.theCatalogKeepsANodeFromJoiningWithoutItsDisk`). Other disks that are mounted in turn and swapped back together remain |
-| N3 | unsettled | docs/guarantees.md states the assumptions. A second reader accepts journal/losses-without-a-fix.md for up to three workers and for the only gateway. With more workers, larger quorums and a panel that always binds keep the three premises, and Q6's control has only three; their cost is availability, which is no excuse. Not built, and no test or line in the README |
+| N3 | open | Quorums of four witnesses of five were built and simulated: 2 forks in place of 27 in 3,000 schedules, but 79 stops beside racks. journal/patches/four-witnesses-of-five.patch. A panel that always binds is not built |
 | N4 | open | Fixed where most workers saved the change (CatalogRecoveryTest.theOnlyGatewayOnAnOldDiskWaitsForAWorkerThatComesLate). The rest: theOnlyGatewayOnAnOldDiskWaitsForTheOneWorkerThatKnowsBetter |
 | N5 | fixed | LoneGatewayTest.aLogThatIsCutBetweenTwoEntriesAndHasLostItsMarkStopsIt |
 | N6 | limit | By reading: docs/cluster.md states both losses, and each takes an operator's act. P96 and P158 promise no more |
@@ -42,17 +42,17 @@ Those that are open or unsettled have not got there yet.
 | N35 | limit | By reading: docs/security.md states all four ways. P112's short wording, that a view "shows nothing", lacks the view's two exceptions, but its source had both at ad0d0f4c |
 | N36 | limit | By reading: docs/security.md states both, and no frozen promise speaks of locking or of hiding names |
 | N37 | limit | By reading: docs/security.md gives the rates, the sizes and the 4,000 characters. P114 holds "within its bounds", and P239 asks only that skipped events be counted |
-| N38 | open | A step with the gateway's role. Two causes fixed (RebalancingTest, ConnectionPoolTest); no night has passed. Expected failure: MemoryPoolTest.aPoolThatHoldsLittleAgainGivesItsPagesBack |
+| N38 | open | Steps with the gateway's role and its share of the job. Four causes are fixed, and threads and open files kept their limits in the last two nights; no night has passed (journal/testing.md). Expected failure: `IdleMemoryTest.theSameStatementAgainAndAgainTakesAtMostThriceWhatItHolds` |
 | N39 | open | The sixth night, on 377fade0, kept its disks within the limit and failed on memory (journal/testing.md). So the disks' growth did not show again, but no night has passed; see N38 |
 | N40 | fixed | Two statements showed: V11, and numeric_histogram(5000000, ...); both in WideValuesTest. normalize and approx_most_frequent ended no node. The kind is not closed in general |
-| N41 | open | It showed on a node of 32 threads and 512 MB of heap. `FullHeapExitTest.soItHasOnANodeOfManyThreads` |
+| N41 | fixed | Spare regions grow with the threads of queries, which the heap bounds. `FullHeapExitTest.soItHasOnANodeOfManyThreads`. A node that cannot start a thread still ends, by design |
 | N42 | open | Not run. By reading, `Fragments` and `WrittenFiles` bound a write's list of files |
 | N43 | fixed | IdleMemoryTest.theSampleDatasTextKeepsToWhatTheNodeHasOutsideItsHeap, ReplayedTextPoolTest |
 | N44 | open | G1, a small young space and shrinking gained 783, 661 and 715 MB, against 875 now and a limit of 300. IdleMemoryTest.theSameStatementAgainAndAgainTakesAtMostThriceWhatItHolds |
 | N45 | fixed | RejoinRuleTest.anEmptyPanelThatWasNeverCommittedKeepsNoRestartFromTheWitness. If the worker has restarted too, the stop is needed |
 | N46 | fixed | CatalogRecoveryTest.gatewaysThatHaveMovedAreRecoveredFromTheOneDiskThatIsLeft |
 | N47 | open | Not of Q10's kind: Ratis syncs each vote itself. No fix tried |
-| N48 | open | journal/losses-without-a-fix.md, "The fourth reading", argues that no fix covers every run. It has had no second reader |
+| N48 | open | A second reader accepts that no fix covers every run, but rejects that for H4's own run: two fixes are left to try (journal/losses-without-a-fix.md, "The fifth reading") |
 | N49 | open | Read, and no fix was tried |
 | N50 | limit | By reading: docs/cluster.md and docs/limits.md state the stop, and P155 promises it. It prevents a loss, since those who are left cannot rule out that one of them was resumed. Since 377fade0 there is a further stop; see N84 |
 | N51 | fixed | The error names the remedies (StoreNodeTest.aWriteThatOnlyStandInsCouldTakeSaysWhatToDo); the refusal prevents a loss |
@@ -75,7 +75,7 @@ Those that are open or unsettled have not got there yet.
 | N68 | open | Not run: it needs 400 and 1,000 nodes. Checks keep off sick nodes, which has only CheckDealerTest |
 | N69 | unsettled | Not run, since one machine cannot hold 40 TB. P246 and README.md say that it has not been run, but no page of docs/ does. It is a gap in the evidence, and no known fault |
 | N70 | limit | Not tried. It costs balance and copying, and no data. A second reader found the disks and old files in docs/limits.md and the racks in docs/storage.md, within P138 |
-| N71 | open | Five of its six are fixed. `İ` is left: `UnusualStatementsTest.aModelFindsAColumnWhoseNameGrowsWhenItIsLowered` |
+| N71 | fixed | All six: the script `answers/unusual.sql`, and for `İ` `UnusualStatementsTest.aModelFindsAColumnWhoseNameGrowsWhenItIsLowered` |
 | N72 | open | The check of drawn rows is fixed (CheckDealerTest.aNodeThatOtherJobsHaveFilledIsPassedOver). By reading, one with holdout_rows = 0 can still fail on a filled node. The Iceberg parts were not looked at |
 | N73 | fixed | The planner counts a table function as a source: the script `answers/unions.sql`, and journal/bugs/union-with-a-table-function-failed.md. Why the plan of `SamplingTest` varied was not traced |
 | N74 | unsettled | By reading: the test is unchanged since 377fade0, and still fails for a refused update. A starved JVM is only inferred, and no try to bring the 5 s about is recorded |

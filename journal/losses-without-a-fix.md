@@ -137,7 +137,7 @@ The second differs by one `limit` in `Jury.smallAmong`. It is not built, since C
 Nor is there a jury if two of the three share a rack or a machine that the gateway is not in: the cluster must serve without that pair, and without the third. So a fourth worker takes the protection away, and a fifth brings it back.
 
 On real processes, Q8, Q9 and Q11 hold, and so do Q1, Q4, Q7, H2, C14, B7, B12 and B26, whose only gateway has or passes through three workers. The cost in speed was not measured.
-**The price is that two of three workers now stop the catalog.** `ImportWithoutMajorityTest` met it: its set-up paused those two. It now pauses the same two of four nodes in a cluster of three gateways. Nobody else has checked that change yet.
+**The price is that two of three workers now stop the catalog.** `ImportWithoutMajorityTest` met it: its set-up paused those two. It now pauses the same two of four nodes in a cluster of three gateways. A second reader found it as strict about imports, but notes that the old test was not wrong: that layout served in 377fade0.
 
 ### Larger quorums
 

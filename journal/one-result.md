@@ -59,6 +59,8 @@ It ran for an hour on 70d82ad7, on four nodes of a busy machine. All 5,641 state
 On 377fade0 it fails for 11 of its 40 seeds: ten recursions repeat a step until they pass the depth (O2), and seed 36 shows another column's values (O7).
 
 `RandomLookupsTest` compares lookups of random expressions, errors included, with the short path and sharing on and off. On 377fade0, 13 of its 200 statements differ; those that we read give the message of `fail` as a value (O1).
+A first long run, of 3,600 forms on bb4019ec, found [an operand that the short path skipped](bugs/short-path-skipped-an-operand-that-fails.md). With that fix it ran for an hour, and all 42,000 statements of 8,400 forms agreed.
+It still missed the nested `TRY` that this fix broke, since it has no `coalesce` of numbers.
 
 ## What is left
 

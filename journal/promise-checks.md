@@ -440,3 +440,35 @@ A second reader found the suite's stand-in for H5 weaker than the script, and th
 
 Three leads on models were bugs: [a call in a row pattern](bugs/predict-in-a-row-pattern-got-an-internal-error.md), [a refitted export](bugs/refitted-export-was-refused-by-its-own-definition.md) and [a swallowed fault](bugs/refit-took-a-fault-for-other-rows.md).
 A fourth was none: by reading, no kernel holds its `Scratch` across a second `take`. Each of the 19 is private to one class, which takes it again only when it is done with the last, or always takes the same size.
+
+## Three independent tests of bb4019ec, and three of its fixes
+
+The first three ran for about fifty minutes each, at a load of 60 to 105. Each of their 16 finds repeated and had a control.
+
+| Part | What held | Finds | Not tried |
+|---|---|--:|---|
+| The core | The outside checker: seed 92301, one gateway and five workers for 1,200 s, with 58 faults and 27,842 statements; seed 923372, five and five for 330 s, with 10 and 13,983. Searches, stops, schedules and 8 bits under 73 faults (seeds 92302 and 92303): 104 searches and 3,095 fingerprints equalled those without faults | 3 | Wrong clocks, loss of power, two disks lost at once, a recovery under load |
+| Backups and the upgrade | 418 of 420 questions to a folder and a backup of 377fade0, with dropped tables, paged history and a stamp from the future. Nine backups to a mock of S3 and five restores, under kills, pauses and dropped connections | 6 | A kill during a whole restore or the migration, damaged targets on S3, full disks |
+| Clients and files | 1,032 comparisons through JDBC; lost, cut and refused replies; 624 forced races on Iceberg; 84 loads, 86 exports and 468 statements under 16 faults; 123 ways in which programs save CSV and JSON Lines, of which 13 were refused with their cause and none was misread | 7 | Partitions, TLS, Glue and Hive, a kill at a load's commit |
+
+Seed 92301 missed the target of 15 s for a commit after a kill three times, with 25, 34 and 42 s. That was not traced.
+
+Each group of fixes was then tried for half an hour by someone who had not written it. **All three tests found three bugs each.** Six of the nine are mended, and those mends have had no such test.
+
+| Changed test | Verdict of someone who had not changed it |
+|---|---|
+| The expected failure for `t$versions`, `MovingDataTest` | As strict |
+| The store simulation's pauses and referee | The old ones were wrong. A first mend had loosened the saboteur, and was taken back |
+| `ImportWithoutMajorityTest` | As strict about imports, but it no longer has the layout that the jury of three stops |
+| `FullHeapExitTest` | **Weaker.** It takes its number of threads from the product, which gives 4 in a heap of 512 MB where the test had 32. A real node of 32 threads outlived the reproduction five times of five |
+| `answers/moments.sql`, and the cases of unloaded texts that now expect a refusal | Nobody else has checked these |
+
+Nobody has followed these leads:
+
+- By reading, a whole restore into the same cluster resets the age of each account, so a view that is later restored from another backup may run as its owner's namesake.
+- By reading, `job_id` in a restored model's versions may name another job; a read by time beside a rename may give a moment two answers; and `TO VERSION` may take a running search for its own job.
+- A timed search that stalls throughout ends as finished, and names no fault.
+- After its required `REFIT`, an upgraded model with a holdout had one sound night withheld.
+- A load that is interrupted during its commit prints no advice. A raw client that asks again for a write's last reply after 25 s can get HTTP 404.
+- `weft load --server a,b,c` does not go on from a gateway that is starting.
+- `2026-03-14 22:00-06:00`, meant as a night shift, loads as a time with a zone, and Base64 that is also hexadecimal loads as the latter.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 804, 787 are fixed and 17 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 826, 806 are fixed and 20 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -34,9 +34,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Old disks under most of several gateways went unnoticed, although a running worker knew better](old-disks-under-most-gateways-go-unnoticed.md) |  | fixed |
 | LOSS | [A whole catalog on one gateway made another go back to its damaged log, and the recovery went on from that stump](older-catalog-sent-a-gateway-back-to-its-stump.md) |  | fixed |
 | LOSS | [An older release opened a newer one's folders, and deleted its tagged versions](older-release-deleted-tagged-versions.md) | J2 | fixed |
+| LOSS | [The only gateway, resumed from a snapshot beside three workers, answered without confirmed changes](only-gateway-answered-from-its-past-beside-three-workers.md) |  | fixed |
 | LOSS | [One flipped bit, or one zeroed sector, silently cut a single gateway's log](only-log-was-cut-silently.md) | B3 | fixed |
 | LOSS | [After `weft recover` from a gateway that was behind, a table that only had inserts could not be read](recover-found-its-files-collected.md) | B4 | fixed |
 | LOSS | [After a leader was resumed from a snapshot, `weft recover` could give up its last confirmed changes although a running gateway had them](recovery-can-take-an-unconfirmed-branch.md) |  | fixed |
+| LOSS | [`weft recover` chose between two confirmed histories without a word](recovery-chose-between-two-confirmed-histories.md) |  | fixed |
 | LOSS | [A recovery from a gateway that was still catching up could name files that were gone](recovery-from-a-half-caught-up-gateway-lacks-files.md) |  | fixed |
 | LOSS | [A recovery from an old, damaged or half-filled disk named files that were deleted, and said nothing](recovery-from-an-old-disk-names-deleted-files.md) |  | fixed |
 | LOSS | [`weft recover` gave up confirmed changes that a running gateway had](recovery-passed-over-a-running-gateway.md) | Q5 | fixed |
@@ -51,8 +53,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A read could miss a change if its leader had been resumed from a snapshot within 100 ms](read-missed-a-change-just-after-a-resume.md) |  | fixed |
 | WRONG | [`weft recover` founded an empty cluster if the survivor was silent for three seconds](recover-founded-an-empty-cluster.md) | B9 | fixed |
 | WRONG | [A short pause moved the catalog's time while the leader's clock was wrong](slow-clock-readings-move-the-catalogs-time.md) |  | fixed |
+| WRONG | [A transaction that read by time while the leader was slow saw rows from after its snapshot](slow-leader-let-a-read-by-time-pass-its-snapshot.md) |  | fixed |
 | WRONG | [A follower kept entries that were never committed beneath an image that contradicted them](stale-entries-were-kept-beneath-an-image.md) |  | fixed |
 | WRONG | [`TRAIN` failed with "Job N ended long ago" while its job ran, so that a retry trained twice](train-failed-though-its-job-ran.md) | A4 | fixed |
+| CRASH | [The catalog kept a record of each step back of the clock for ever](steps-back-of-the-clock-were-kept-for-ever.md) |  | fixed |
 | HANG | [One damaged identity file kept the whole cluster down after a loss of power](damaged-identity-stopped-the-cluster.md) | K1 | fixed |
 | HANG | [A drain cleared a worker for switching off that the catalog still needed](drain-did-not-ask-the-catalog.md) |  | fixed |
 | HANG | [A drained gateway that woke up could lead, and then nothing trained](drained-gateway-led.md) | B14 | fixed |
@@ -95,6 +99,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Gateways that restart together do not serve until half of the workers are up](restarted-gateways-wait-for-workers.md) |  | **open** |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |
 | PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
+| PROMISE | [A stopped catalog named nodes that it did not wait for, and gave the same advice for every cause](stopped-catalog-named-the-wrong-nodes.md) |  | fixed |
 | PROMISE | [A gateway that had just won an election could take that for a failure of its disk, and give up the lead](won-election-was-taken-for-a-failed-disk.md) |  | fixed |
 | PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
 | PROMISE | [While most of the only gateway's witnesses are absent, queued writes can take over a minute to fail](writes-queue-to-fail-without-the-jury.md) |  | fixed |
@@ -197,12 +202,14 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A timestamp that was compared with a constant with a zone passed other rows than with a column](timestamps-compared-with-a-zone.md) | D9 | fixed |
 | WRONG | [date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed](truncated-time-compared-with-the-last-year.md) |  | fixed |
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
+| WRONG | [On the short path, `TRY` caught the failure of an operand that a query skips](try-caught-an-operand-that-a-query-skips.md) |  | fixed |
 | WRONG | [Two distinct counts over an Iceberg table lost the group whose key is NULL](two-distinct-counts-lost-the-group-of-null.md) |  | fixed |
 | WRONG | [width_bucket put a value that was within its bounds outside them](value-within-the-bounds-had-no-bucket.md) |  | fixed |
 | WRONG | [Equal numbers had a variance, which was NaN beyond 1e154](variance-of-huge-numbers-is-nan.md) |  | fixed |
 | WRONG | [A view with `p.*` over a table function lost the columns of its input](view-of-a-functions-alias-lost-its-input.md) |  | fixed |
 | WRONG | [A view of a star gave other rows once its table had gained a column](view-of-a-star-changed-its-rows.md) |  | fixed |
 | WRONG | [A view swapped the columns of a table that was rebuilt in another order](view-swapped-the-columns-of-a-rebuilt-table.md) |  | fixed |
+| WRONG | [A view swapped the columns under a table function's alias](view-swapped-the-columns-under-a-functions-alias.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [Some views of `*` gave other rows after a column was added](views-of-a-star-took-a-new-column-for-an-old-one.md) |  | fixed |
 | WRONG | [Some views still failed, or gave other rows, once a table had gained a column](views-still-saw-new-columns.md) |  | fixed |
@@ -232,6 +239,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A part of a text failed if its length was near the greatest integer](longest-substring-failed.md) |  | fixed |
 | PROMISE | [A lookup's lost reply could not be fetched again after a collection](lost-reply-of-a-lookup-went-with-a-collection.md) |  | fixed |
 | PROMISE | [`weft sql` did not say why it could not print a map whose keys are arrays](map-with-nested-keys-failed-without-a-reason.md) |  | fixed |
+| PROMISE | [`s.length()` is refused in a window's `ORDER BY`](method-in-a-window-is-refused.md) |  | **open** |
 | PROMISE | [`s.length()` got an internal error if `s` was not grouped](method-of-an-ungrouped-column-gets-an-internal-error.md) |  | fixed |
 | PROMISE | [With passwords, npm's client could not cancel its statement](npm-client-cannot-cancel-with-passwords.md) |  | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
@@ -270,6 +278,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [A backup judged a lost version by one index, and so deleted its last copy or failed](backup-judged-a-lost-version-by-one-index.md) |  | fixed |
 | LOSS | [A backup left out sound versions whose lost encoding the target had](backup-left-out-sound-versions.md) |  | fixed |
 | LOSS | [A backup of format 3 that had lost its index was dropped without a word](backup-of-format-3-without-its-index-was-dropped.md) |  | fixed |
 | LOSS | [A backup that had lost its list or its index vanished without a word](backup-that-lost-a-half-vanished.md) |  | fixed |
@@ -277,6 +286,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A node whose folder had lost its identity joined as a new one, and deleted its copies](copies-without-an-identity-were-deleted.md) |  | fixed |
 | LOSS | [Copy groups were forgotten while their manifest was unread](copy-groups-were-forgotten-beside-an-unread-manifest.md) |  | fixed |
 | LOSS | [A drain gave up the last sound copy if all the others went bad after they were checked](drain-trusts-copies-that-went-bad-after-their-check.md) |  | fixed |
+| LOSS | [`weft backups expire` deleted the only whole backup when the kept one had lost a file](expiry-deleted-the-only-whole-backup.md) |  | fixed |
 | LOSS | [Files were collected that a gateway in the midst of a catch-up would have gone back to](files-were-collected-before-a-catch-up-was-whole.md) |  | fixed |
 | LOSS | [After a restore past a lost version, the gap in a model's history stayed if the disks returned only after that version had expired](gap-in-a-history-outlasts-the-return-of-its-disks.md) |  | fixed |
 | LOSS | [A model's history was given up for good while its disks were only mislaid](history-was-given-up-while-disks-were-mislaid.md) | H2 | fixed |
@@ -292,7 +302,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Writes were confirmed on nodes that had started without their disks, and were lost when the disks returned](writes-on-nodes-without-their-disks-were-lost.md) | B22 | fixed |
 | LOSS | [A write could lie only on nodes without their disks, if every other node had once replaced a disk too](writes-passed-over-the-one-node-with-its-disk.md) |  | fixed |
 | LOSS | [A write could lie only on nodes without their disks, if one of those disks had held nothing](writes-relied-on-a-node-whose-mislaid-disk-held-nothing.md) |  | fixed |
+| WRONG | [A restored table answered a moment that a step back of the clock had left in doubt](restore-forgot-a-step-back-of-the-clock.md) |  | fixed |
 | WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
+| WRONG | [A restored table with a long history answered a moment that a step back of the clock had left in doubt](restored-pages-escaped-a-step-back-of-the-clock.md) |  | fixed |
 | CRASH | [A node did not start on a full disk, though its kept files could give way](node-did-not-start-beside-its-kept-files.md) |  | fixed |
 | CRASH | [A job's sampling filled the disk to its last byte](sampling-filled-the-disk-past-its-reserve.md) | H14 | fixed |
 | HANG | [The drain of all holders of a file asked for a machine that would not help](drain-of-all-holders-asked-for-another-machine.md) |  | fixed |
@@ -312,6 +324,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Copies that were out of sight for a moment were written off until a restart](copies-were-forgotten-after-a-blip.md) | B19 | fixed |
 | PROMISE | [A restore failed on a damaged file although its spare was sound](damaged-file-hid-its-sound-spare.md) |  | fixed |
 | PROMISE | [One damaged index blocked the other backups](damaged-index-blocked-other-backups.md) |  | fixed |
+| PROMISE | [If no index of a target was sound, another cluster's backup needed no `--replace`](damaged-index-let-another-cluster-expire-a-backup.md) |  | fixed |
 | PROMISE | [A drain that lacked a majority of the nodes waited without saying why](drain-without-a-majority-was-silent.md) |  | fixed |
 | PROMISE | [While a gateway is down, dropping an older table frees no space](drop-frees-nothing-while-a-gateway-is-down.md) |  | **open** |
 | PROMISE | [A restore that did not fit, or was cancelled, kept its room for a day](failed-restore-keeps-disks-full.md) |  | fixed |
@@ -326,11 +339,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A lost terminal, or one broken connection, cancelled a backup](lost-terminal-cancels-a-backup.md) |  | fixed |
 | PROMISE | [A lost version whose manifest filled a gap in a history failed every later backup to the same folder](lost-version-that-filled-a-gap-failed-backups.md) |  | fixed |
 | PROMISE | [One nearly full disk failed every large write](nearly-full-disk-fails-large-writes.md) |  | fixed |
+| PROMISE | [Another cluster's backup with a damaged index was expired without `--replace`, if an older one was this cluster's](older-index-spoke-for-another-clusters-backup.md) |  | fixed |
 | PROMISE | [One large sort filled a node's disk, and stopped everybody's writes](one-sort-filled-a-nodes-disk.md) | G10 | fixed |
 | PROMISE | [An outage of the catalog could fail an `INSERT` as an internal error](outage-under-the-store-was-an-internal-error.md) |  | fixed |
 | PROMISE | [A restore of one table or model guessed its records from their keys](partial-restore-guessed-its-records.md) |  | fixed |
 | PROMISE | [The wait for a third copy began again whenever every gateway restarted](restarts-put-off-the-third-copy.md) |  | fixed |
 | PROMISE | [A restore gave up after trying a few nodes with dead disks, though others were sound](restore-gave-up-on-a-few-dead-disks.md) |  | fixed |
+| PROMISE | [Restoring one table from a cluster whose clock was set back makes other tables refuse reads by time](restored-clock-step-refuses-other-tables.md) |  | **open** |
 | PROMISE | [`weft restore` committed versions with one copy, and `min_copies` said 2](restored-versions-claimed-more-copies-than-they-had.md) | I3 | fixed |
 | PROMISE | [A running query lost `m.inputs` when the model was replaced](running-query-lost-a-models-inputs.md) | A5 | fixed |
 | PROMISE | [`weft status` said that no copies were missing when all of a file's were](status-hid-lost-files.md) | B8 | fixed |
@@ -388,6 +403,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [That a number was NULL could not be learned](null-number-could-not-be-learned.md) |  | fixed |
 | WRONG | [Numbers became keys or classes in silence](numbers-became-keys-or-classes-in-silence.md) |  | fixed |
 | WRONG | [The numbers in a map were not scaled](numbers-in-maps-were-not-scaled.md) |  | fixed |
+| WRONG | [After the upgrade, a model with a cut time in its query, or a `TRY_CAST`, trained to a constant](old-model-with-a-cut-time-trained-to-a-constant.md) |  | fixed |
 | WRONG | [`training_batch` listed other rows than an older release trained on, if a mended fault of the SQL engine had changed them](older-batches-are-listed-from-mended-rows.md) |  | fixed |
 | WRONG | [A holdout took all copies of one row, or none, if most other rows differed](one-common-row-stayed-on-one-side.md) |  | fixed |
 | WRONG | [ONNX lost a label's digits, and did not know padded text](onnx-lost-digits-and-padded-text.md) |  | fixed |
@@ -442,7 +458,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A job that moves no weight can be published](job-that-moves-no-weight-can-be-published.md) |  | fixed |
 | PROMISE | [NULL labels among the rows that a condition held out withheld every night](late-labels-in-a-holdout-withheld-every-night.md) |  | fixed |
 | PROMISE | [A limit came after scoring unless every column was selected](limit-came-after-scoring.md) |  | fixed |
-| PROMISE | [`CREATE MODEL` does not find a column whose name has an `İ`](model-does-not-find-a-dotted-capital-i.md) |  | **open** |
+| PROMISE | [`CREATE MODEL` does not find a column whose name has an `İ`](model-does-not-find-a-dotted-capital-i.md) |  | fixed |
 | PROMISE | [A model on another user's view was refused once the table was large](model-on-a-large-shared-view-was-refused.md) | G4 | fixed |
 | PROMISE | [A label of NaN became a class](nan-label-became-a-class.md) | F12 | fixed |
 | PROMISE | [In a source of over two million rows, no key was rare](no-key-was-rare-in-a-large-source.md) | S3 | fixed |
@@ -452,9 +468,13 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A short outage of a catalog service failed a job](outage-of-a-catalog-service-failed-a-job.md) |  | fixed |
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
+| PROMISE | [`predict` in a row pattern failed with an internal error](predict-in-a-row-pattern-got-an-internal-error.md) |  | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
+| PROMISE | [A refit overlooked some new formulas, and started afresh for some old ones](refit-misjudged-formulas.md) |  | fixed |
+| PROMISE | [A refit overlooks an id or a feature that it takes from another table's column of the same name](refit-overlooks-an-id-of-the-same-name-in-another-table.md) |  | **open** |
 | PROMISE | [A refit overlooks an id or a column that its new query derives otherwise](refit-overlooks-what-its-query-derives-otherwise.md) |  | fixed |
 | PROMISE | [A refit took a passing fault for a query with other rows](refit-took-a-fault-for-other-rows.md) |  | fixed |
+| PROMISE | [A refitted model's export was refused by a model of its own definition](refitted-export-was-refused-by-its-own-definition.md) |  | fixed |
 | PROMISE | [`TRAIN` is refused when a column's new type changes only the rounding of a derived vector](rounding-of-a-vector-refuses-training.md) |  | fixed |
 | PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | fixed |
 | PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |
@@ -746,6 +766,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [`STOP TRAINING` could not stop a job that was scanning for its held-out rows](stop-waited-for-a-scan-of-held-out-rows.md) | H5 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job with `commit_every` that waited for its next spool](stop-waited-for-the-next-scan.md) | C12 | fixed |
 | HANG | [A job whose scan was too large for a gateway's heap did not fail while its own `TRAIN` waited for it](waiting-train-kept-its-job-from-failing.md) |  | fixed |
+| PROMISE | [The advice for training a search's trial again gave other weights](advice-for-a-lost-trial-gave-other-bits.md) |  | fixed |
 | PROMISE | [An announced absence cost iterations if the job's `commit_every` was large](away-leader-did-not-wait-for-a-rare-commit.md) |  | fixed |
 | PROMISE | [A gateway went on after it had run out of memory in the midst of a change to its catalog](catalog-went-on-after-running-out-of-memory.md) |  | fixed |
 | PROMISE | [A job failed if a check of its held-out rows was dealt to a node that other jobs had filled](check-failed-on-a-node-that-other-jobs-had-filled.md) |  | fixed |
@@ -780,6 +801,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A node whose folder had a space in its path could not train](space-in-a-nodes-folder-stopped-training.md) |  | fixed |
 | PROMISE | [A node that was slow as it left a job was never taken back](spare-was-judged-by-its-old-speed.md) |  | fixed |
 | PROMISE | [`STOP TRAINING` dropped the iterations since the last commit if a scan for held-out rows outlasted it](stop-during-a-long-check-drops-iterations.md) |  | fixed |
+| PROMISE | [A search that must end during an outage lets go of its best trial's weights](stop-during-an-outage-lets-go-of-the-best-trial.md) |  | **open** |
 | PROMISE | [A search that was stopped while nothing could be committed failed, and said that a retry would help](stop-during-an-outage-loses-a-search.md) |  | fixed |
 | PROMISE | [`STOP TRAINING` gave up a save that was getting on, and with it the unsaved iterations](stop-gave-up-a-slow-save.md) |  | fixed |
 | PROMISE | [After one long wait, a timed job ended long before its time](timed-job-ended-early-after-a-wait.md) | X5 | fixed |

@@ -15,4 +15,4 @@
 
 **Cost.** The client reads the gap once more. Attached folders are not searched, since that would add requests to each scan: they show such a file as other engines do.
 
-**Second look.** None yet.
+**Second look.** Ordinary files of pyarrow, DuckDB, Polars and fastparquet load. A sound file is refused if its page index quotes binary values that are themselves joined files of Parquet; we leave that.

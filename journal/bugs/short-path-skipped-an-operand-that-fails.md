@@ -13,4 +13,4 @@
 
 **Fix.** The short path evaluates every operand of a call. If one fails, an ordinary query runs and decides, as after any error. `AND`, `OR` and `CASE` still guard what follows them.
 
-**Cost.** Operands beside a NULL are computed. It was not timed.
+**Cost.** Operands beside a NULL are computed. Lookups took no longer for it. The first fix changed what a nested `TRY` gives, which an independent test found, and such lookups now run as ordinary queries.

@@ -249,3 +249,4 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | [2027-01-09 01:12:21](20270109T011221-night-1a0d90f.json) | 1a0d90f | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, AMD EPYC |
 | [2027-01-09 10:47:54](20270109T104754-night-377fade.json) | 377fade | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |
 | [2027-01-09 16:26:36](20270109T162636-night-a879f6d.json) | a879f6d | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |
+| [2027-01-09 20:35:10](20270109T203510-night-e2a7d66.json) | e2a7d66 | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 final class ResultStreamTest {
     private static final byte[] FIRST_REPLY =
-            "{\"nextUri\": \"http://gateway/v1/statement/next\", \"data\": [[\"p\", 1, 2, [], 0, \"MQo=\"]]}"
+            "{\"nextUri\": \"http://gateway/v1/statement/next\", \"data\": [[\"p\", 1, 2, [], {}, 0, \"MQo=\"]]}"
                     .getBytes(UTF_8);
 
     @Test

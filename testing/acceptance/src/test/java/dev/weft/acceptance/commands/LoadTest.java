@@ -554,7 +554,7 @@ final class LoadTest {
 
     @Test
     void aRowThatEqualsTheOnlyNameIsPointedOut() throws IOException {
-        assertThat(load("cities", write("joined.csv", "city\nOslo\nCity\nRome\n"))
+        assertThat(load("joined_cities", write("joined.csv", "city\nOslo\nCity\nRome\n"))
                         .orThrow()
                         .out())
                 .contains("line 3", "equals the header");
