@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 826, 806 are fixed and 20 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 827, 807 are fixed and 20 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -866,6 +866,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
 | PROMISE | [The working memory of ended threads piles up for as long as half an hour](scratch-of-ended-threads-piles-up.md) |  | fixed |
 | PROMISE | [A dedicated gateway of under 1.3 GB refused to import vectors of over 1 MB](small-dedicated-gateway-refused-vectors.md) |  | fixed |
+| PROMISE | [A small node of many cores refused a statement of many stages](small-node-of-many-cores-refused-many-stages.md) | O10 | fixed |
 | PROMISE | [A source whose large joins have only text keys is not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | **open** |
 | PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
 | PROMISE | [`OPTIMIZE` refused a table that held a row which would be refused as a new one](table-with-a-huge-row-could-not-be-optimized.md) |  | fixed |

@@ -60,7 +60,7 @@ final class TrinoConfig {
     }
 
     private void threads(int cores) {
-        int concurrency = Math.min(Integer.highestOneBit(cores), 16);
+        int concurrency = Math.min(Integer.highestOneBit(Heap.queryCores(cores)), 16);
         // The newer scheduler shares the cores more evenly among queries. It is off because it wakes a hundred times a
         // second even when it has nothing to do, and no case for turning it on is known. See journal/sql-engine.md.
         set("experimental.thread-per-driver-scheduler-enabled", false);

@@ -171,12 +171,24 @@ final class UsedTwiceTest {
 
     @Test
     void theStagesOfSharingDoNotCountAgainstAStatement() {
-        sql.execute(
+        recursionOverARankedViewIsAnswered(sql);
+    }
+
+    @Test
+    void theyFitOnASmallNodeOfManyCores() {
+        try (var cluster = LocalCluster.of(1).threads(20).memory("1536M").start();
+                Sql client = cluster.connect()) {
+            recursionOverARankedViewIsAnswered(client);
+        }
+    }
+
+    private static void recursionOverARankedViewIsAnswered(Sql client) {
+        client.execute(
                 "CREATE TABLE links AS SELECT k, k % 5 + 100 AS j, k + 1000 AS l FROM UNNEST(sequence(0, 24)) t(k)");
-        sql.execute("""
+        client.execute("""
                 CREATE VIEW latest AS SELECT k, k + 1 AS next
                 FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY l DESC) AS place FROM links WHERE k < 4) WHERE place = 1""");
-        assertThat(sql.column("""
+        assertThat(client.column("""
                         WITH RECURSIVE t(k, next, j) AS (
                           SELECT k, next, BIGINT '0' FROM latest WHERE k = 0
                           UNION ALL SELECT l.k, l.next, n.j FROM t JOIN latest l ON l.k = t.next JOIN links n ON n.k = l.k)
