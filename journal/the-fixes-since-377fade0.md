@@ -2,7 +2,7 @@
 
 We again added no feature and did no work on speed. An outside check had left 132 reproductions, and the release had admitted 109 weaknesses. [The index](bugs/README.md) has every bug, and [the checks](promise-checks.md) every run.
 
-The table counts the files of `bugs/` that were open in 377fade0 or have been added since. The outside check found 108 of the 280 new ones. Many of the rest were made by a fix, and were in no release.
+The table counts the files of `bugs/` that were open in 377fade0 or have been added since. The outside check found 108 of the 281 new ones. Many of the rest were made by a fix, and were in no release.
 
 | Class | Fixed | Open |
 |---|--:|--:|
@@ -11,8 +11,8 @@ The table counts the files of `bugs/` that were open in 377fade0 or have been ad
 | A security hole | 11 | 0 |
 | A node that ends, or grows without a bound | 7 | 0 |
 | Something that never ends | 16 | 2 |
-| Any other broken promise | 116 | 15 |
-| **All** | **277** | **20** |
+| Any other broken promise | 117 | 15 |
+| **All** | **278** | **20** |
 
 Not every fix was tried by someone else, and not every test was seen to fail without its fix.
 

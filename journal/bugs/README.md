@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 827, 807 are fixed and 20 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 828, 808 are fixed and 20 open.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -873,4 +873,5 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A page or a row of an attached file that was too large for the node failed queries that would not have read it](unread-page-of-an-attached-file-failed-a-query.md) |  | fixed |
 | PROMISE | [A node that could not start a thread ended saying that its heap was full](want-of-threads-was-blamed-on-the-heap.md) |  | fixed |
 | PROMISE | [The kernels' warm-up left out transposed 8-bit operands, and its test failed now and then](warm-up-left-out-transposed-integers.md) |  | fixed |
+| PROMISE | [A warning of the JVM spoilt a command's output](warning-of-the-jvm-spoilt-a-commands-output.md) |  | fixed |
 | PROMISE | [Workers kept 10,000 compiled expressions, where gateways kept 1,000](workers-kept-ten-times-the-classes.md) | H15 | fixed |

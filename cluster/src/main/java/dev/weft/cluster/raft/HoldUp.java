@@ -20,7 +20,7 @@ final class HoldUp {
     private static final Duration LASTS = Duration.ofSeconds(15);
 
     private static final String WAIT =
-            ". Wait for them, or start them. Only if they are lost for good, give up what they alone have with 'weft recover'";
+            ". Wait for them, or start them. Only if they will never return, give up what they alone have with 'weft recover'";
     private static final String CHOOSE = ". Nobody is absent who could settle that, so if it lasts, run 'weft recover'";
 
     private WaitLogger waitLogger = new WaitLogger();

@@ -14,7 +14,7 @@ final class HoldUpTest {
     @Test
     void aForkNamesThoseWhoCouldSettleItAndAdvisesToWaitForThem() {
         holdUp.byForkWith(List.of(at("g1")), List.of(at("g2"), at("a")));
-        assertThat(error()).contains("at a:1, g2:1 are absent", "Wait for them", "Only if they are lost for good");
+        assertThat(error()).contains("at a:1, g2:1 are absent", "Wait for them", "Only if they will never return");
     }
 
     @Test

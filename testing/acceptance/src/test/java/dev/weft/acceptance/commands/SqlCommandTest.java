@@ -45,6 +45,14 @@ final class SqlCommandTest {
     }
 
     @Test
+    void aCommandKeepsNoFileOfCountersOnWhichContainersCouldCollide() {
+        assertThat(Distribution.weft(List.of("--version"), Map.of("JAVA_TOOL_OPTIONS", "-XX:+PrintCommandLineFlags"))
+                        .orThrow()
+                        .out())
+                .contains("-XX:+PerfDisableSharedMem");
+    }
+
+    @Test
     void decimalsInAnArrayKeepTheirDigitsInCsv() {
         assertThat(cluster.weft("sql", "--format=csv", "-e", "SELECT ARRAY[100.00] AS a")
                         .out())
