@@ -472,3 +472,30 @@ Nobody has followed these leads:
 - A load that is interrupted during its commit prints no advice. A raw client that asks again for a write's last reply after 25 s can get HTTP 404.
 - `weft load --server a,b,c` does not go on from a gateway that is starting.
 - `2026-03-14 22:00-06:00`, meant as a night shift, loads as a time with a zone, and Base64 that is also hexadecimal loads as the latter.
+- By reading, as the outside check of 377fade0 already said, a merge can still fail a table's only writer with a conflict, if that takes over 20 s from its snapshot to its analysis. Nobody has brought it about.
+
+## The last check, on 8e4a261d
+
+Someone who had written none of the system ran or judged these. The load was 130 to 310 for most of the time, so they say little of speed. **No run showed lost data or wrong rows.**
+Three small changes came after it, each for one of its finds: [tasks on a small node](bugs/small-node-of-many-cores-refused-many-stages.md), [a flag of the launcher](bugs/warning-of-the-jvm-spoilt-a-commands-output.md), and the words of one error. No fault run has had those.
+
+| Run, with gateways and workers | Seed | Faults | Statements | Outcome |
+|---|--:|--:|--:|---|
+| The outside checker, 3 and 2, retention 20 s | 1000361 | 0 | 5 | **Undecided.** Its administrator was refused, probably because of that warning in the printed password |
+| The same again, for 600 s and not 1,200 | 1000361 | 21 | 20,548 | All 47 held |
+| The outside checker, 1 and 5, 1,200 s | 1000363 | 51 | 21,291 | **`NOTHING_LOST` broke** 108 times. The other rules held |
+| The outside checker, 5 and 5, 1,200 s | 1000362 | 42 | 38,483 | **`NOTHING_LOST` broke** 15 times. The judging of `GRANTS_HOLD` did not end; another checker found an order for all its 7,530 reads and 765 changes. The other rules held |
+| `weft faults --nodes 5 --seconds 300 --history --backups --releases` | 1104701 | 8, three of clocks | 7,704 | All 24 kept |
+| `weft faults --nodes 25 --dedicated --seconds 240 --storms 0.3` | 1104702 | 18 | 7,109 | All 24 kept |
+| The tester's own checker, 1 and 3 | 1104703 | 16 | 4,791 | Held. It was not tried on a doctored record |
+
+`NOTHING_LOST` looks for "are lost" in errors. All 123 that it found were refusals of a waiting catalog, which advised a recovery "only if they are lost for good". That advice now says "if they will never return". The runs were not repeated.
+Commits missed their targets three times in seed 1000363, with 99, 61 and 41 s, and twice in seed 1104701. That was not traced.
+
+A folder and a backup of 377fade0, and a new backup of that, answered 410, 381 and 381 questions as the release had. Ten of each restore's were excused, as what a restore may change. The one other difference is in the changelog: `TRAIN` is refused for a model that casts a time to a short text.
+
+| Scripts | Hold | The others |
+|---|--:|---|
+| The 132 of 377fade0 | 130 | O10 broke, and holds twice with its fix. V4 was undecided for want of room on the machine, and held when it ran again |
+| The 162 of ad0d0f4c | 47 | **110 did not run,** since we stopped them to leave the processors to the suite. H4 is open. B14, B21, F3 and H5 are undecided, as before |
+| The 19 cases | 18 | Case 09 stops at a newer default, as before |

@@ -18,7 +18,7 @@ Not every fix was tried by someone else, and not every test was seen to fail wit
 
 ## The search had not run dry
 
-The last three searches found 16 bugs in under an hour, and those who then attacked the fixes found nine more. So **there are surely more.** Few needed a fault.
+The last three searches found 16 bugs in under an hour, those who then attacked the fixes found nine more, and the last check two. So **there are surely more.** Few needed a fault.
 Many of the wrong answers were in two places: what a view means after its sources change, and what an older release's views and models mean after the upgrade. Each fix there was followed by another find.
 
 ## What can still lose data
@@ -44,4 +44,5 @@ The other 17 cost time, space or availability, refuse valid work, or let a refit
 ## What was never shown
 
 The night of two hours [has not passed](testing.md#the-eighth-night). Its weights, answers, threads, open files and disks now keep their limits, and a gateway's memory does not.
+[The last check](promise-checks.md#the-last-check-on-8e4a261d) left out 110 of the older reproductions, which last ran on ae213a6a.
 The sentences that [had been weakened](promises-at-377fade0.md) have mostly not been restored. Nothing ran on real machines, on ARM, or against a real Glue or Hive metastore.
