@@ -497,5 +497,7 @@ A folder and a backup of 377fade0, and a new backup of that, answered 410, 381 a
 | Scripts | Hold | The others |
 |---|--:|---|
 | The 132 of 377fade0 | 130 | O10 broke, and holds twice with its fix. V4 was undecided for want of room on the machine, and held when it ran again |
-| The 162 of ad0d0f4c | 47 | **110 did not run,** since we stopped them to leave the processors to the suite. H4 is open. B14, B21, F3 and H5 are undecided, as before |
+| The 162 of ad0d0f4c | 156 | The developers ran most of these, on 1475934a. H4 is open. B14, B21, F3 and H5 are undecided, as before, and I1 because its job was too fast. |
 | The 19 cases | 18 | Case 09 stops at a newer default, as before |
+
+`./weft demo` ran to its end in a fresh clone with an empty Maven cache, and the whole suite passed in another, on 1475934a.

@@ -44,5 +44,5 @@ The other 17 cost time, space or availability, refuse valid work, or let a refit
 ## What was never shown
 
 The night of two hours [has not passed](testing.md#the-eighth-night). Its weights, answers, threads, open files and disks now keep their limits, and a gateway's memory does not.
-[The last check](promise-checks.md#the-last-check-on-8e4a261d) left out 110 of the older reproductions, which last ran on ae213a6a.
+No fault run has had the three small changes that followed [the last check](promise-checks.md#the-last-check-on-8e4a261d).
 The sentences that [had been weakened](promises-at-377fade0.md) have mostly not been restored. Nothing ran on real machines, on ARM, or against a real Glue or Hive metastore.
