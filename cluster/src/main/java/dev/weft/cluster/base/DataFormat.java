@@ -7,7 +7,7 @@ package dev.weft.cluster.base;
  */
 public final class DataFormat {
     /** What this release writes. */
-    public static final int CURRENT = 4;
+    public static final int CURRENT = 5;
 
     private static final int OLDEST = 1;
 

@@ -73,7 +73,7 @@ final class DrainedGatewayTest {
         assertThat(send(atTheDrained("/v1/statement/").POST(HttpRequest.BodyPublishers.ofString("SELECT 1")))
                         .statusCode())
                 .isEqualTo(410);
-        assertThat(send(atTheDrained("/weft/backup/v4")).statusCode()).isEqualTo(410);
+        assertThat(send(atTheDrained("/weft/backup/v5")).statusCode()).isEqualTo(410);
         assertThat(send(atTheDrained("/health")).statusCode()).isEqualTo(200);
     }
 

@@ -85,11 +85,16 @@ final class ReferencesTest {
                 .toList();
 
         assertThat(shown).as("the tests that are expected to fail").hasSameElementsAs(gravityOfOpen.keySet());
-        assertThat(new Document(Path.of("README.md")).find(BUG_LINK))
-                .as("the README's known issues")
+        List<String> grave = new Document(Path.of("README.md")).find(BUG_LINK);
+        List<String> lesser = new Document(Path.of("docs/known-issues.md")).find(BUG_LINK);
+        assertThat(Stream.concat(grave.stream(), lesser.stream()))
+                .as("the known issues")
                 .containsExactlyInAnyOrderElementsOf(gravityOfOpen.keySet())
                 .map(gravityOfOpen::get)
                 .isSorted();
+        assertThat(lesser)
+                .as("those that the README leaves out")
+                .allMatch(bug -> gravityOfOpen.get(bug) > WORST_FIRST.indexOf("HOLE"));
     }
 
     /** History belongs in the changelog and the journal. */
@@ -101,6 +106,7 @@ final class ReferencesTest {
         assertThat(manual).filteredOn(page -> !page.find(COMMIT).isEmpty()).isEmpty();
         assertThat(manual.stream().mapToInt(page -> page.find(WORD).size()).sum())
                 .isLessThan(45_000);
+        assertThat(new Document(Path.of("README.md")).find(WORD)).hasSizeLessThanOrEqualTo(1_100);
     }
 
     /** The journal is left out, since it also tells of code that is gone. */

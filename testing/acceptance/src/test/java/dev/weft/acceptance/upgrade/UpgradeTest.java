@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.FieldSource;
  * {@code src/test/upgrade/README.md} says how they were made.
  */
 final class UpgradeTest {
-    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73", "377fade0");
+    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73", "377fade0", "45dc9e81");
 
     @TempDir
     private Path folder;
@@ -166,7 +166,7 @@ final class UpgradeTest {
 
     /** Both models have a holdout and no id. A rate this low leaves the weights alone, so only other rows could change the loss. */
     private static void noRowChangesSides(String release, Sql sql) {
-        if (release.equals("19a2af73") || release.equals("377fade0")) {
+        if (RELEASES.indexOf(release) >= RELEASES.indexOf("19a2af73")) {
             double before = sql.doubleValue("SELECT holdout_loss FROM repeated.versions WHERE version = 10");
             sql.execute("ALTER MODEL repeated SET (learning_rate = 1e-30)");
             sql.execute("TRAIN MODEL repeated TO VERSION 20");
