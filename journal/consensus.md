@@ -78,6 +78,25 @@ What cannot be fenced is a copy of the running process. Both then have the same 
   The transport now reports the later term without that lock.
 - Defaults that we change, each with its reason, are in `RatisSettings`.
 
+### Ratis's fixes since 3.3.0
+
+One of them was [a loss of ours](bugs/follower-acknowledged-an-entry-and-voted-against-it.md). So we went through the titles of all that changed its server up to 4e7e63cf5, and read those that might bear on safety.
+3.3.1 has none of the ones below but RATIS-2661, which would write a further file of voters into a folder that `CatalogFolder` surveys and mends. We stay at 3.3.0. Only the first row was shown by a test; the rest is by reading.
+
+| Fix | The fault | Here |
+|---|---|---|
+| RATIS-2644 | A follower acknowledges entries after it has voted in a later term | Mended, and more strictly: votes and later leaders wait until the entries are written |
+| RATIS-2761 | An election takes the wrong lock, so its new term and its own vote race with another's request | That request ends the election, which then counts for nothing. A term that is saved out of order is like an old disk, which no start trusts. An acknowledgement now looks at the term again |
+| RATIS-2906 | After a cut of the log, or for its first entry, a write counts as done before its sync | Only if another write is queued behind it. We take one message at a time, so its last entry is synced before it is done |
+| RATIS-2902 | An image drops queued writes, and errors beneath the last write are ignored | Images wait their turn behind entries, and `Follower.cutFrom` checks its cut |
+| RATIS-2645 | A server goes on after its term could not be saved | A term on the disk is never trusted: `RejoinRule` or the process's memory gives it. `Watchdog` ends the candidate that is left without a thread |
+| RATIS-2646 | A leader steps down late, or not at all, when a follower has a later term | The refusal is never counted, and each read asks a quorum |
+| RATIS-2843 | A leader that is being removed keeps a follower's old match index | Ratis is shown only what `CommitGate` has confirmed |
+| RATIS-2821 | The next index is read twice for one message | Only the appender's own thread moves it |
+| RATIS-2717 | An entry within 8 bytes of the limit of 2 MB cannot be read again | Ours end at 1.25 MB |
+| RATIS-2719, 2731 | Closing can deadlock | `ReplicaCloser` has the first. The second needs a failed apply during a close, and costs time |
+| RATIS-2647, 2845, 2846, 2872, 2854, 2795, 2500, 2806, 2814 | Asynchronous syncs, leases, Ratis's own reads, notified images, listeners and its cache of retries | We rely on none of these |
+
 ## Measured
 
 Three gateways and a worker as separate processes, each pinned to one core of a 32-core machine that other work kept

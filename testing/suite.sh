@@ -22,7 +22,7 @@ long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCat
 # ./weft test quick leaves out these unit tests, which take longer than about fifteen seconds, and the acceptance and fuzz modules.
 # Whatever starts, stops or damages real gateways is among them.
 slow_unit_tests=('*GatewayTest' GatewayChaosTest GatewayDiskTest GatewayFailureTest FoundingTest FailedStepsTest RunningClusterTest CatalogRecoveryTest
-    DamagedCatalogTest CatalogFolderTest ReplicaTest GrowthTest '*SimulationTest' StoreNodeTest FullHeapExitTest
+    DamagedCatalogTest CatalogFolderTest ReplicaTest VoteRaceTest GrowthTest '*SimulationTest' StoreNodeTest FullHeapExitTest
     UniformBatchesTest ClusterFeedsTest 'TableCommitterTest#writesThatQueueWithoutAMajorityGiveUpTogether' ExecutorTest ShortOfMemoryTest
     EncryptedLinkTest PlannerTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest
     GradientTest CuttersTest FramesTest AnyOrderSumsTest SickNodesTest GroupUpkeepTest GroupBalancerTest RebalancingTest

@@ -17,6 +17,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A gateway that had lost its disk passed for a sound one once it knew a term, so confirmed changes were lost without a word](empty-gateway-that-had-voted-passed-for-a-sound-one.md) |  | fixed |
 | LOSS | [Gateways on empty folders founded a new cluster beside the running workers of the old one](empty-gateways-founded-a-second-cluster.md) | Q11 | fixed |
 | LOSS | [Entries that a gateway had cut from its log could stay on its disk, and displace acknowledged ones](entries-that-were-cut-could-stay-on-the-disk.md) |  | fixed |
+| LOSS | [A gateway could acknowledge a change and also elect a candidate that lacked it](follower-acknowledged-an-entry-and-voted-against-it.md) |  | fixed |
 | LOSS | [Any error while a gateway started counted as damage, and its sound catalog was set aside](failed-start-discarded-the-catalog.md) | B5 | fixed |
 | LOSS | [A reopened replica could acknowledge an entry that was only in the system's cache](failed-sync-was-forgiven.md) |  | fixed |
 | LOSS | [A follower with a slow disk acknowledged a new leader's entries without writing them](follower-acknowledged-entries-it-never-wrote.md) |  | fixed |

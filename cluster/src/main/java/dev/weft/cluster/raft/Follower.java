@@ -45,7 +45,9 @@ final class Follower {
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request, FromLeader sent)
             throws IOException, InterruptedException {
-        return request.getEntriesCount() == 0 ? appendNow(request, sent) : inTurn(() -> appendNow(request, sent));
+        boolean changesNothing = request.getEntriesCount() == 0
+                && request.getLeaderTerm() <= division.getInfo().getCurrentTerm();
+        return changesNothing ? appendNow(request, sent) : inTurn(() -> appendNow(request, sent));
     }
 
     interface Receipt<R> {
@@ -56,6 +58,9 @@ final class Follower {
      * Takes entries and images one message at a time. While Ratis is writing entries, it takes any others that begin at
      * the same index for a resend, even another leader's, and acknowledges them without writing them. And it loads an
      * image in the background, so that a second one which arrives meanwhile is deleted under it or never loaded.
+     *
+     * <p>Votes and later leaders wait their turn too. Ratis writes entries after it has let go of its lock, so it would
+     * otherwise judge them by a log that lacks entries which it goes on to acknowledge (RATIS-2644).
      */
     <R> R inTurn(Receipt<R> receipt) throws IOException, InterruptedException {
         if (!receiving.tryLock(TURN_TIMEOUT.toNanos(), NANOSECONDS)) {
@@ -71,11 +76,7 @@ final class Follower {
     private AppendEntriesReplyProto appendNow(AppendEntriesRequestProto request, FromLeader sent)
             throws IOException, InterruptedException {
         if (isDeposed(request.getLeaderTerm())) {
-            return AppendEntriesReplyProto.newBuilder()
-                    .setServerReply(RatisTransport.refusal(request.getServerRequest()))
-                    .setResult(AppendResult.NOT_LEADER)
-                    .setTerm(replica.term())
-                    .build();
+            return notLeader(request);
         }
         long leaderTerm = request.getLeaderTerm();
         List<EntryId> named = Stream.concat(
@@ -112,6 +113,14 @@ final class Follower {
         return write(request, new LogPosition(leaderTerm, sent.commitIndex()));
     }
 
+    private AppendEntriesReplyProto notLeader(AppendEntriesRequestProto request) {
+        return AppendEntriesReplyProto.newBuilder()
+                .setServerReply(RatisTransport.refusal(request.getServerRequest()))
+                .setResult(AppendResult.NOT_LEADER)
+                .setTerm(replica.term())
+                .build();
+    }
+
     private AppendEntriesReplyProto askAgain(AppendEntriesRequestProto request, long nextIndex)
             throws InterruptedException {
         Thread.sleep(100);
@@ -135,7 +144,8 @@ final class Follower {
             catchUp.afterWriting(log.last());
         }
         catchUp.heard(log.last(), abreast);
-        return reply;
+        // This gateway's own elections take no turn.
+        return replica.term() > request.getLeaderTerm() ? notLeader(request) : reply;
     }
 
     /**

@@ -21,14 +21,19 @@ final class Voter {
         this.folder = folder;
     }
 
-    StartLeaderElectionReplyProto takeLead(StartLeaderElectionRequestProto request) throws IOException {
+    StartLeaderElectionReplyProto takeLead(StartLeaderElectionRequestProto request)
+            throws IOException, InterruptedException {
         if (!replica.isCaughtUp()) {
             throw new IOException("This gateway has not caught up");
         }
-        return server.startLeaderElection(request);
+        return replica.follower().inTurn(() -> server.startLeaderElection(request));
     }
 
-    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException, InterruptedException {
+        return request.getPreVote() ? voteNow(request) : replica.follower().inTurn(() -> voteNow(request));
+    }
+
+    private RequestVoteReplyProto voteNow(RequestVoteRequestProto request) throws IOException {
         if (!mayVote(request)) {
             return RatisTransport.refusal(request, replica.term());
         }
