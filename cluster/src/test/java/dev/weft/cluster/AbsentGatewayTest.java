@@ -220,7 +220,7 @@ final class AbsentGatewayTest {
     private Optional<String> leaverWaitsFor(int leaver) {
         cluster.get(0, "key");
         Membership membership = cluster.node(0).membership();
-        return membership.catalogWaitsFor(cluster.node(leaver).self(), membership::isAlive);
+        return membership.catalogWaitsFor(List.of(cluster.node(leaver).self()), membership::isAlive);
     }
 
     @Test

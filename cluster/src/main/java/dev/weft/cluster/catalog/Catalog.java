@@ -140,8 +140,8 @@ public interface Catalog {
         return 0;
     }
 
-    /** On a gateway, what must happen before the catalog could go on without a node, if just those others stayed. */
-    default Optional<String> leaverWaitsFor(Address leaver, Set<Address> staying) {
+    /** On a gateway, what must happen before the catalog could go on without these nodes, if just those others stayed. */
+    default Optional<String> leaversWaitFor(Set<Address> leavers, Set<Address> staying) {
         return Optional.empty();
     }
 

@@ -16,6 +16,7 @@ import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -78,17 +79,17 @@ public final class CatalogMembership implements Membership {
     }
 
     @Override
-    public Optional<String> catalogWaitsFor(Member leaver, Predicate<String> isUp) {
+    public Optional<String> catalogWaitsFor(Collection<Member> leavers, Predicate<String> isUp) {
         Snapshot latest = catalog.snapshot(Member.PREFIX, Absence.PREFIX);
         Set<Address> staying = Member.allIn(latest).stream()
-                .filter(other -> !other.id().equals(leaver.id())
+                .filter(other -> leavers.stream().map(Member::id).noneMatch(other.id()::equals)
                         && other.state() == Member.State.ACTIVE
                         && isUp.test(other.id()))
                 .filter(other -> !Absence.isAnnounced(latest, other.id())
                         && !verdict(other.id()).has(Ailment.DISK_FAILING))
                 .map(Member::address)
                 .collect(toUnmodifiableSet());
-        return catalog.leaverWaitsFor(leaver.address(), staying);
+        return catalog.leaversWaitFor(leavers.stream().map(Member::address).collect(toUnmodifiableSet()), staying);
     }
 
     @Override
@@ -206,7 +207,7 @@ public final class CatalogMembership implements Membership {
             // Its machine may be switched off as soon as it has left.
             Member.in(snapshot, id)
                     .filter(_ -> isAlive(id))
-                    .flatMap(leaver -> catalogWaitsFor(leaver, this::isAlive))
+                    .flatMap(leaver -> catalogWaitsFor(List.of(leaver), this::isAlive))
                     .ifPresent(awaited -> {
                         throw new NoMajority("The catalog needs node %s, and waits for %s".formatted(id, awaited));
                     });

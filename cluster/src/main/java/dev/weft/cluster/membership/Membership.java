@@ -6,6 +6,7 @@ import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.health.Judge;
 import dev.weft.cluster.health.Observations;
 import dev.weft.cluster.health.Verdict;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -110,11 +111,11 @@ public interface Membership {
     void removeIf(String id, Predicate<Snapshot> condition);
 
     /**
-     * On a gateway, what a running node must wait for, so that its absence does not stop the catalog.
+     * On a gateway, what running nodes must wait for, so that their absence at one time does not stop the catalog.
      *
      * @param isUp tells by their ids which nodes to count on, unless they leave too or cannot write
      */
-    default Optional<String> catalogWaitsFor(Member leaver, Predicate<String> isUp) {
+    default Optional<String> catalogWaitsFor(Collection<Member> leavers, Predicate<String> isUp) {
         return Optional.empty();
     }
 

@@ -66,8 +66,8 @@ final class Leadership {
         return now;
     }
 
-    /** On the leader, does {@link RaftCatalog#leaverWaitsFor}. A follower counts only if it has synced the last commit. */
-    Optional<String> leaverWaitsFor(Address leaver, Set<Address> staying) throws InterruptedException {
+    /** On the leader, does {@link RaftCatalog#leaversWaitFor}. A follower counts only if it has synced the last commit. */
+    Optional<String> leaversWaitFor(Set<Address> leavers, Set<Address> staying) throws InterruptedException {
         Replica replica = supervisor.replica();
         long committed = replica.applied().index();
         Quorum quorum = replica.quorum(readIndex().term());
@@ -76,7 +76,7 @@ final class Leadership {
         able.removeIf(node -> quorum.voters().all().contains(node)
                 && !node.equals(replica.address())
                 && replica.acknowledgedBy(node) < committed);
-        return new LeaveRule(quorum, Jury.in(latest.get())).waitsFor(leaver, able);
+        return new LeaveRule(quorum, Jury.in(latest.get())).waitsFor(leavers, able);
     }
 
     /** @throws ClusterException if this gateway does not lead, or the catalog is in doubt */

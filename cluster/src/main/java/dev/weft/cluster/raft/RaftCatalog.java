@@ -68,7 +68,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** A wait that begins just before this, and those of a listing behind it, end within the 40 s that are promised. */
     private static final Duration LONG_OUTAGE = Duration.ofSeconds(20);
 
-    private record Leaving(Address leaver, Set<Address> staying) {}
+    private record Leaving(Set<Address> leavers, Set<Address> staying) {}
 
     private final Address self;
     private final Rpc rpc;
@@ -122,7 +122,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         rpc.handle(LAST_COMMIT, _ -> leadership.readIndex());
         rpc.handle(
                 MAY_LEAVE,
-                asked -> leadership.leaverWaitsFor(asked.leaver, asked.staying).orElse(null));
+                asked -> leadership.leaversWaitFor(asked.leavers, asked.staying).orElse(null));
         rpc.handle(SETTLE, leadership::settleUpTo);
         rpc.handle(GatewayClocks.COMPARE, clocks::answer);
         rpc.handleWithBytes(
@@ -240,15 +240,15 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
-    public Optional<String> leaverWaitsFor(Address leaver, Set<Address> staying) {
+    public Optional<String> leaversWaitFor(Set<Address> leavers, Set<Address> staying) {
         return CatalogRetries.repeat(deadline -> {
             Address leader = leadership.requireLeader();
             return leader.equals(self)
-                    ? leadership.leaverWaitsFor(leaver, staying)
+                    ? leadership.leaversWaitFor(leavers, staying)
                     : Optional.ofNullable(rpc.call(
                             Peer.at(leader),
                             MAY_LEAVE,
-                            new Leaving(leaver, staying),
+                            new Leaving(leavers, staying),
                             deadline.remainingUpTo(Leadership.TIMEOUT)));
         });
     }

@@ -23,18 +23,22 @@ final class LeaveRuleTest {
         "123,   abc,   a, 12bd,  another gateway or witness",
         "123,   abc,   1, 23a,   another gateway or witness",
         "123,   abc,   d, 12a,   ''",
+        "123,   abc,   1ad, 23bc, ''",
+        "123,   abc,   1ab, 23cd, another gateway or witness",
+        "123,   '',    12, 3,    another gateway",
+        "1,     abcde, abc, 1de, another witness",
         "123,   a,     a, 12,    ''",
         "1,     abcde, a, 1bcd,  ''",
         "1,     abcde, a, 1bcf,  another witness",
         "1,     abcde, 1, abcde, ''"
     })
-    void aNodeGoesOnlyIfTheRestCanCommit(String voters, String seated, String leaver, String staying, String awaited) {
+    void nodesGoOnlyIfTheRestCanCommit(String voters, String seated, String leavers, String staying, String awaited) {
         Panel panel = new Panel(1, each(seated, at -> new Panel.Seat(at.host(), at, 1)), Set.of());
         Jury jury = new Jury(each(seated, at -> new Jury.Juror(at.host(), at)), Set.of());
         boolean alone = voters.length() == 1;
         Quorum quorum = new Quorum(new Voters(each(voters, at -> at), Set.of()), List.of(alone ? Panel.NONE : panel));
         assertThat(new LeaveRule(quorum, alone ? jury : Jury.NONE)
-                        .waitsFor(new Address(leaver, 1), each(staying, at -> at)))
+                        .waitsFor(each(leavers, at -> at), each(staying, at -> at)))
                 .isEqualTo(awaited.isEmpty() ? Optional.empty() : Optional.of(awaited + " to be back"));
     }
 

@@ -160,7 +160,7 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
     private Optional<String> stopWaitsFor(Member leaver, Snapshot snapshot, StoreStatus status) {
         Predicate<String> standsIn =
                 id -> !id.equals(leaver.id()) && isServing.test(id) && !Absence.isAnnounced(snapshot, id);
-        Optional<String> catalogWaitsFor = membership.catalogWaitsFor(leaver, isServing);
+        Optional<String> catalogWaitsFor = membership.catalogWaitsFor(List.of(leaver), isServing);
         // What a drain waits for besides is in system.copy_groups.
         if (catalogWaitsFor.isPresent() || !Absence.isAnnounced(snapshot, leaver.id())) {
             return catalogWaitsFor;
