@@ -78,6 +78,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
 | [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |
 | [Security](security.md) | Rights, passwords, certificates, and fuzzing |
+| [Teams](teams.md) | Accounts' identities, roles as owners, and handovers |
 | [The audit log](audit-log.md) | Files that gateways copy from each other, and bounds that a flood cannot abuse |
 
 | The cluster | |

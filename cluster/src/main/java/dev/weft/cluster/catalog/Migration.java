@@ -71,11 +71,7 @@ public final class Migration {
         if (format == DataFormat.CURRENT) {
             return records;
         }
-        // They all keep revision 0, and so come before whatever the cluster that takes them has done.
-        List<Entry> entries = records.stream()
-                .map(record -> new Entry(record.key(), record.json(), 0, record.roots()))
-                .toList();
-        Snapshot migrated = Snapshot.EMPTY.advance(0, entries, List.of());
+        Snapshot migrated = Snapshot.of(records);
         for (var piece = nextPiece(migrated, format); piece.isPresent(); piece = nextPiece(migrated, format)) {
             migrated = piece.get().build().applyTo(migrated, 0);
         }

@@ -32,6 +32,14 @@ public final class Snapshot {
         return new Snapshot(0, List.copyOf(prefixes), TreePMap.empty(), Optional.empty());
     }
 
+    /** A backup's records. They all have revision 0, and so come before whatever the cluster that takes them has done. */
+    public static Snapshot of(List<Transaction.Put> records) {
+        List<Entry> entries = records.stream()
+                .map(record -> new Entry(record.key(), record.json(), 0, record.roots()))
+                .toList();
+        return EMPTY.advance(0, entries, List.of());
+    }
+
     /**
      * The revision rises by one with every transaction decided, leaps at a new {@link Lineage}, and means the same on
      * every node.

@@ -6,6 +6,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.io.backup.BrokenRestore;
+import dev.weft.sql.tables.access.AccountMigration;
 import dev.weft.sql.tables.access.ProvenanceMigration;
 import dev.weft.sql.tables.access.ReplacedViews;
 import dev.weft.sql.tables.catalog.SchemaRepair;
@@ -32,7 +33,8 @@ final class Upgrade {
             Migration.toFormat(3, DefinitionMigration::defineNext),
             Migration.toFormat(4, PublishingMigration::noteNextPassedOver),
             Migration.toFormat(4, PublishingMigration::handOnNextHeldOutRows),
-            Migration.toFormat(4, ReplacedViews::passOnNext)));
+            Migration.toFormat(4, ReplacedViews::passOnNext),
+            Migration.toFormat(5, AccountMigration::identifyNext)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

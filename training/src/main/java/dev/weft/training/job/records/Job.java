@@ -11,6 +11,7 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -43,6 +44,7 @@ public record Job(
      *
      * @param startVersion the latest when the job began, or -1
      * @param target empty if the job has a deadline instead
+     * @param account as in its {@link TrainRequest}
      */
     public record Terms(
             String model,
@@ -54,8 +56,13 @@ public record Job(
             int nodes,
             boolean unpublished,
             String user,
+            String account,
             String queryId,
-            Instant startedAt) {}
+            Instant startedAt) {
+        public Terms {
+            account = Objects.requireNonNullElse(account, "");
+        }
+    }
 
     /**
      * @param version the model's latest then; the files that it names may since have been collected

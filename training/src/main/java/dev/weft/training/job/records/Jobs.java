@@ -80,6 +80,7 @@ public final class Jobs {
                 trainRequest.nodes(),
                 trainRequest.unpublished(),
                 trainRequest.user(),
+                trainRequest.account(),
                 trainRequest.queryId(),
                 trainRequest.receivedAt());
         return new Job(

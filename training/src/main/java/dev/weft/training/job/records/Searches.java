@@ -200,6 +200,7 @@ public final class Searches {
                 whole.nodes(),
                 true,
                 whole.user(),
+                whole.account(),
                 whole.queryId(),
                 now);
         var started = new Job(

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 
 /**
  * What a {@code TRAIN} statement asks for.
@@ -14,6 +15,7 @@ import java.time.Instant;
  * @param commitEvery 0 to commit as often as is cheap
  * @param nodes 0 to leave it to the geometry
  * @param unpublished whether a person is to decide if the result is published
+ * @param account the id of the user's account, or empty. It tells the user from a later one of that name
  */
 public record TrainRequest(
         Extent extent,
@@ -21,8 +23,25 @@ public record TrainRequest(
         int nodes,
         boolean unpublished,
         String user,
+        String account,
         String queryId,
         Instant receivedAt) {
+    public TrainRequest {
+        account = Objects.requireNonNullElse(account, "");
+    }
+
+    /** The request of a login that has no account. */
+    public TrainRequest(
+            Extent extent,
+            int commitEvery,
+            int nodes,
+            boolean unpublished,
+            String user,
+            String queryId,
+            Instant receivedAt) {
+        this(extent, commitEvery, nodes, unpublished, user, "", queryId, receivedAt);
+    }
+
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
     @JsonSubTypes({@Type(Iterations.class), @Type(ToVersion.class), @Type(For.class), @Type(Epochs.class)})
     public sealed interface Extent {}
@@ -45,6 +64,6 @@ public record TrainRequest(
     }
 
     public TrainRequest withExtent(Extent other) {
-        return new TrainRequest(other, commitEvery, nodes, unpublished, user, queryId, receivedAt);
+        return new TrainRequest(other, commitEvery, nodes, unpublished, user, account, queryId, receivedAt);
     }
 }

@@ -87,7 +87,14 @@ public record TrainingSchedule(
             extent = new TrainRequest.For(left);
         }
         return Optional.of(new TrainRequest(
-                extent, order.commitEvery(), order.nodes(), order.unpublished(), order.user(), "schedule " + due, now));
+                extent,
+                order.commitEvery(),
+                order.nodes(),
+                order.unpublished(),
+                order.user(),
+                order.account(),
+                "schedule " + due,
+                now));
     }
 
     /** Whether this is still the model's schedule, and its time has not been dealt with. */

@@ -460,7 +460,18 @@ final class RebalancingTest {
     /** @param nodes 0 for as many as help */
     private static Job jobOn(int nodes) {
         var terms = new Job.Terms(
-                "m", 4096, -1, OptionalLong.of(1000), Optional.empty(), 0, nodes, false, "test", "q", Instant.EPOCH);
+                "m",
+                4096,
+                -1,
+                OptionalLong.of(1000),
+                Optional.empty(),
+                0,
+                nodes,
+                false,
+                "test",
+                "",
+                "q",
+                Instant.EPOCH);
         return new Job(
                 1,
                 terms,

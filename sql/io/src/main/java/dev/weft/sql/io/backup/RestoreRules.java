@@ -8,7 +8,6 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
-import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.catalog.DroppedTable;
@@ -83,7 +82,6 @@ final class RestoreRules {
         return TablePointers.restored(listing.records(), listing.cluster()).stream()
                 .filter(record -> !BackupListing.isOfTheCluster(record.key()))
                 .map(record -> Rights.restored(record, listing.revision()))
-                .map(Accounts::restored)
                 .toList();
     }
 

@@ -13,14 +13,25 @@ import dev.weft.training.model.Models;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * Decides whose a {@link RestoredPart} is, and with whose rights it runs. It keeps no grant, since some may have been revoked after the backup.
  *
- * @param ownRevision of the backup, if it is this cluster's
+ * @param backup all its records, in the current format
+ * @param ownBackup whether this cluster made it
  */
-record RestoredRights(Snapshot now, OptionalLong ownRevision) {
+record RestoredRights(Snapshot now, Snapshot backup, boolean ownBackup) {
+    /** Says so if the part comes back without the owner that it had. */
+    String noteOn(RestoredPart part) {
+        return Rights.of(backup, part.key())
+                .owner()
+                .filter(owner -> !isSameUser(owner))
+                .map(
+                        " Its owner, the backup's '%s', has no account here; ALTER ... SET AUTHORIZATION gives it another."
+                                ::formatted)
+                .orElse("");
+    }
+
     List<Put> appliedTo(List<Put> records) {
         return records.stream()
                 .map(record -> new Put(record.key(), adapted(record), record.roots()))
@@ -54,8 +65,7 @@ record RestoredRights(Snapshot now, OptionalLong ownRevision) {
         return isSameUser(login) ? login : Accounts.absent(login);
     }
 
-    /** A later user of the same name, or one of another cluster, is another. */
     private boolean isSameUser(String login) {
-        return ownRevision.isPresent() && Accounts.isSameUserAsAt(ownRevision.getAsLong(), now, login);
+        return Accounts.isSameAsIn(backup, ownBackup, now, login);
     }
 }

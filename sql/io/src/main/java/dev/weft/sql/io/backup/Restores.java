@@ -3,6 +3,7 @@ package dev.weft.sql.io.backup;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Migration;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.io.lost.NeededFiles;
@@ -25,10 +26,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,8 +53,8 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
         }
         RestoredPart part = order.part().get();
         BackupListing all = backup.listing();
-        BackupListing listing = all.withRecords(part.among(
-                migration.upToDate(backup.format(), ContentAge.withModelsDated(all.records())), backup.time()));
+        List<Put> records = migration.upToDate(backup.format(), ContentAge.withModelsDated(all.records()));
+        BackupListing listing = all.withRecords(part.among(records, backup.time()));
         FileSet files = NeededFiles.under(
                         listing.roots(),
                         file -> Optional.of(file)
@@ -61,17 +62,19 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
                                 .map(archive::manifest),
                         movers.fan())
                 .where(backup.files()::contains);
-        OptionalLong ownRevision =
-                all.cluster().equals(cluster.clusterId()) ? OptionalLong.of(all.revision()) : OptionalLong.empty();
+        Snapshot then = Snapshot.of(records);
+        Supplier<RestoredRights> rights = () -> new RestoredRights(
+                cluster.catalog().snapshot(), then, all.cluster().equals(cluster.clusterId()));
+        String note = rights.get().noteOn(part);
         bringIn(
                 listing,
                 files,
                 all.setBacks(),
                 part,
                 part.key(),
-                renamed -> new RestoredRights(cluster.catalog().snapshot(), ownRevision).appliedTo(renamed.records()));
-        return "Restored %s from the backup of %s (files: %d, of %s). Its grants were not restored."
-                .formatted(part.describe(), backup.time(), files.size(), SavedBackup.readable(files.bytes()));
+                renamed -> rights.get().appliedTo(renamed.records()));
+        return "Restored %s from the backup of %s (files: %d, of %s). Its grants were not restored.%s"
+                .formatted(part.describe(), backup.time(), files.size(), SavedBackup.readable(files.bytes()), note);
     }
 
     private void bringIn(

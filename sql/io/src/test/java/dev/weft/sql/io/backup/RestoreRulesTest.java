@@ -171,15 +171,13 @@ final class RestoreRulesTest {
         assertThat(contents()).isEqualTo(Set.copyOf(tuesday.records()));
     }
 
-    /** A job's id is a revision of its cluster, and a user's own jobs are those after the revision in her account. */
     @Test
-    void aUserWhoseNameWasReusedOwnsTheJobsThatSheStartsAfterARestore() {
-        var ann = new Account(1, "ann", Account.Kind.USER, Optional.empty(), Set.of(), 5000);
+    void aUserKeepsHerIdentityThroughARestore() {
+        Account ann = Account.bare("ann", Account.Kind.USER).identified("the second ann", true);
         var record = new Put("account/ann", Json.write(ann), List.of());
         restore(new BackupListing("old", 6000, Instant.EPOCH, List.of(record), Map.of()), () -> {});
 
-        assertThat(Accounts.find(catalog.snapshot(), "ann").orElseThrow().since())
-                .isLessThanOrEqualTo(catalog.snapshot().revision());
+        assertThat(Accounts.find(catalog.snapshot(), "ann")).contains(ann);
     }
 
     private static BackupListing listing(long revision, int records) {

@@ -9,6 +9,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.models.tables.SourceCounts;
 import dev.weft.sql.spi.statement.Command.Context;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.TrainRequest;
@@ -145,6 +146,7 @@ final class TrainingStatements {
                 options.count("nodes", NODES_MAX).orElse(0),
                 !options.flag("publish").orElse(true),
                 context.session().getUser(),
+                Accounts.idOf(context.scope().snapshot(), context.session().getUser()),
                 context.session().getQueryId(),
                 catalogTime.minus(Duration.between(context.session().getStart(), Instant.now())));
     }

@@ -27,6 +27,7 @@ import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
+import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.WeftError;
@@ -38,7 +39,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Runs the statements about users, roles and grants. They work, and are recorded, also where nothing is enforced. */
 public record AccessExtension(Catalog catalog, Access access) implements Extension {
@@ -162,6 +162,9 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                     .isEmpty();
             if (isNew) {
                 requireNoViewRunsAs(change.snapshot(), account.name());
+                if (!forgetting(change.snapshot(), account.name()).writesNothing()) {
+                    throw Accounts.stillBeingDropped(account.name());
+                }
             }
             if (isNew || !ifNotExists) {
                 Accounts.create(change, account);
@@ -187,16 +190,21 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         }
     }
 
-    /** Takes back all that was granted to a dropped user or role, in as many transactions as that takes. */
+    /** Takes back the grants and the dropped tables of a dropped user or role, in as many transactions as that takes. */
     private void forget(String name) {
-        Function<Snapshot, Transaction> some = snapshot -> {
-            Transaction.Builder change = Transaction.on(snapshot);
-            Accounts.forgetSome(change, name);
-            return change.build();
-        };
-        while (!some.apply(catalog.latest()).writesNothing()) {
-            catalog.update(some);
+        while (!forgetting(catalog.latest(), name).writesNothing()) {
+            catalog.update(snapshot -> forgetting(snapshot, name));
         }
+    }
+
+    private static Transaction forgetting(Snapshot snapshot, String name) {
+        Transaction.Builder change = Transaction.on(snapshot);
+        Accounts.forgetSome(change, name);
+        if (change.build().writesNothing() && Accounts.isFormerUser(snapshot, name)) {
+            DroppedTable.disownSome(
+                    change.requireUnchanged(Accounts.PREFIX + name), DroppedTable.allIn(snapshot), name);
+        }
+        return change.build();
     }
 
     private static void setPassword(Permissions permissions, Transaction.Builder change, AlterUser alter) {

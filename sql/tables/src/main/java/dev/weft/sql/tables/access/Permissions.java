@@ -81,6 +81,11 @@ public final class Permissions {
         return user.equals(Accounts.userOf(login));
     }
 
+    /** Whether the user has the rights of an owner of that name. */
+    public boolean ownsAs(String login) {
+        return areOf(login) && names.contains(user);
+    }
+
     public Snapshot snapshot() {
         return snapshot;
     }
@@ -270,7 +275,7 @@ public final class Permissions {
     private boolean started(Job job) {
         return areOf(job.terms().user())
                 && Accounts.find(current, user)
-                        .filter(account -> job.id() > account.since())
+                        .filter(account -> account.isMeantBy(job.terms().account()))
                         .isPresent();
     }
 

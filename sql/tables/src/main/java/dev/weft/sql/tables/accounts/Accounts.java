@@ -35,14 +35,14 @@ public final class Accounts {
     /** The role that every user has. */
     public static final String PUBLIC = "public";
 
-    private static final String PREFIX = "account/";
+    public static final String PREFIX = "account/";
     private static final String ABSENT = " (absent)";
     private static final int FORGOTTEN_BYTES_MAX = 256 << 10;
     private static final Pattern NAME = Pattern.compile("[a-z0-9_][a-z0-9_.@-]{0,63}");
     private static final Map<String, Account> BUILT_IN = Map.of(
-            ADMIN, Account.bare(ADMIN, Kind.USER).withRoles(Set.of(ADMINISTRATORS)),
-            ADMINISTRATORS, Account.bare(ADMINISTRATORS, Kind.ROLE),
-            PUBLIC, Account.bare(PUBLIC, Kind.ROLE));
+            ADMIN, Account.builtIn(ADMIN, Kind.USER).withRoles(Set.of(ADMINISTRATORS)),
+            ADMINISTRATORS, Account.builtIn(ADMINISTRATORS, Kind.ROLE),
+            PUBLIC, Account.builtIn(PUBLIC, Kind.ROLE));
 
     private Accounts() {}
 
@@ -67,13 +67,28 @@ public final class Accounts {
                 .isPresent();
     }
 
-    /** Whether a login still stands for the account that it stood for at a revision. */
-    public static boolean isSameUserAsAt(long revision, Snapshot now, String login) {
-        String user = userOf(login);
-        return !isFormerUser(now, user)
-                && find(now, user)
-                        .filter(account -> account.since() >= revision && account.since() > 0)
-                        .isEmpty();
+    public static boolean isBuiltIn(String name) {
+        return BUILT_IN.containsKey(name);
+    }
+
+    /** The id to note beside a login. */
+    public static String idOf(Snapshot snapshot, String login) {
+        return find(snapshot, userOf(login)).map(Account::id).orElse(Account.NO_ID);
+    }
+
+    /**
+     * Whether a login stands for the account that it stood for in a backup.
+     *
+     * @param ownBackup whether this cluster made it. Another's {@code admin} is another person, and so is a login without an account
+     */
+    public static boolean isSameAsIn(Snapshot backup, boolean ownBackup, Snapshot now, String login) {
+        String name = userOf(login);
+        String id = idOf(backup, name);
+        if (isFormerUser(backup, name) || isFormerUser(now, name)) {
+            return false;
+        }
+        return (ownBackup || !(id.equals(Account.NO_ID) || isBuiltIn(name)))
+                && find(now, name).map(account -> account.isMeantBy(id)).orElse(id.equals(Account.NO_ID));
     }
 
     /** A login for an account that this cluster does not have. No user can be given that name, so it has no rights. */
@@ -116,21 +131,14 @@ public final class Accounts {
                     ALREADY_EXISTS, "A dropped user named '%s' still owns something; see SHOW GRANTS".formatted(name));
         }
         if (!mentionsOf(change.snapshot(), name).isEmpty()) {
-            throw new TrinoException(TRANSACTION_CONFLICT, "'%s' is still being dropped; try again".formatted(name));
+            throw stillBeingDropped(name);
         }
         Rights.requireAllUnchanged(change.requireUnchangedUnder(PREFIX));
-        put(change, reused ? account.withSince(change.snapshot().revision()) : account);
+        put(change, account.identified(account.id(), reused));
     }
 
-    /** Adapts a record from a backup to another cluster, in which no earlier user of an account's name has left anything. */
-    public static Transaction.Put restored(Transaction.Put record) {
-        if (!record.key().startsWith(PREFIX)) {
-            return record;
-        }
-        Account account = Json.read(record.json(), Account.class);
-        return account.since() == 0
-                ? record
-                : new Transaction.Put(record.key(), Json.write(account.withSince(0)), record.roots());
+    public static TrinoException stillBeingDropped(String name) {
+        return new TrinoException(TRANSACTION_CONFLICT, "'%s' is still being dropped; try again".formatted(name));
     }
 
     public static void setPassword(Transaction.Builder change, String user, PasswordHash password) {
@@ -142,16 +150,11 @@ public final class Accounts {
      * transaction: {@link #forgetSome} does that, and the name cannot be used again until it has.
      */
     public static void drop(Transaction.Builder change, String name, Kind kind) {
-        Account dropped = get(change, name, kind);
-        if (BUILT_IN.containsKey(name)) {
+        get(change, name, kind);
+        if (isBuiltIn(name)) {
             throw new TrinoException(INVALID_ARGUMENTS, "'%s' is built in, and cannot be dropped".formatted(name));
         }
-        // A role may have taken the name of a dropped user, which must not be forgotten with it.
-        if (kind == Kind.USER || dropped.since() != 0) {
-            put(change, Account.bare(name, Kind.FORMER_USER));
-        } else {
-            change.delete(PREFIX + name);
-        }
+        put(change, Account.bare(name, Kind.FORMER_USER));
     }
 
     /**

@@ -106,6 +106,10 @@ public record Rights(
         return new Rights(FORMAT, Optional.of(login), since, grants, contentSince, identity);
     }
 
+    public Rights withoutOwner() {
+        return new Rights(FORMAT, Optional.empty(), since, grants, contentSince, identity);
+    }
+
     public Rights withGrants(Map<String, Set<Privilege>> others) {
         return new Rights(FORMAT, owner, since, others, contentSince, identity);
     }

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * and who owned its schema. Its history has stayed where it was. If that takes much of the catalog, it is then {@linkplain #shelve shelved}.
  *
  * @param revision the catalog's revision when it was dropped
- * @param schemaOwner is empty if the schema had none, or an earlier release dropped the table
+ * @param schemaOwner is absent if the schema had none, or an earlier release dropped the table, and blank if that account is gone
  * @param relation may also be a view of a dropped schema, which is not brought back. A shelved table lacks its definition
  */
 public record DroppedTable(
@@ -44,6 +44,7 @@ public record DroppedTable(
     /** A table that takes no more of the catalog is not worth shelving. */
     public static final long SMALL_BYTES = 2048;
 
+    private static final int DISOWNED_BYTES_MAX = 256 << 10;
     private static final TableDefinition NO_DEFINITION =
             new TableDefinition(List.of(), List.of(), List.of(), 1, Optional.empty());
     private static final Pattern KEY =
@@ -96,30 +97,50 @@ public record DroppedTable(
                 entry.as(Relation.class));
     }
 
-    /** Its owner, unless that user has been dropped. A later user of the same name has no claim to it. */
+    /** Its owner, unless that account has been dropped. */
     public Optional<String> owner(Snapshot snapshot) {
-        return Rights.of(snapshot, key).owner().filter(owner -> isStillThere(snapshot, owner));
+        return Rights.of(snapshot, key)
+                .owner()
+                .filter(owner -> !Accounts.isFormerUser(snapshot, Accounts.userOf(owner)));
     }
 
-    /** Whether the user owned it or its schema when it was dropped, whatever has become of that schema. */
-    public boolean wasManagedBy(Snapshot snapshot, String user) {
+    /** Those who owned it or its schema when it was dropped, whatever has become of that schema. */
+    public Stream<String> managers(Snapshot snapshot) {
         Rights schema = Rights.of(snapshot, Tables.schemaKey(name.getSchemaName()));
         Optional<String> ofSchema = schemaOwner
                 .or(() -> schema.owner().filter(_ -> schema.since() < revision))
-                .filter(owner -> isStillThere(snapshot, owner))
                 // A whole restore replaces the users, and leaves earlier drops without rights.
                 .filter(_ -> snapshot.get(Rights.key(key)).isPresent());
-        return Stream.concat(owner(snapshot).stream(), ofSchema.stream())
-                .map(Accounts::userOf)
-                .anyMatch(Accounts.userOf(user)::equals);
+        return Stream.concat(owner(snapshot).stream(), ofSchema.stream());
     }
 
-    private boolean isStillThere(Snapshot snapshot, String login) {
-        String user = Accounts.userOf(login);
-        return !Accounts.isFormerUser(snapshot, user)
-                && Accounts.find(snapshot, user)
-                        .filter(account -> account.since() > revision)
-                        .isEmpty();
+    /**
+     * Takes a name off some of the given tables, so that a later account of that name has no claim to them. It writes nothing once
+     * none of them has it.
+     */
+    public static void disownSome(Transaction.Builder change, List<DroppedTable> tables, String user) {
+        int bytes = 0;
+        for (DroppedTable dropped : tables) {
+            Rights rights = Rights.of(change.snapshot(), dropped.key);
+            if (rights.isOwnedBy(user) && bytes < DISOWNED_BYTES_MAX) {
+                change.requireUnchanged(Rights.key(dropped.key)).put(Rights.key(dropped.key), rights.withoutOwner());
+                bytes += Json.toBytes(List.of(dropped.key, dropped.key, rights)).length;
+            }
+        }
+        if (bytes == 0) {
+            tables.stream()
+                    .filter(dropped -> dropped.schemaOwner.map(Accounts::userOf).equals(Optional.of(user)))
+                    .findFirst()
+                    .ifPresent(dropped -> dropped.forgetSchemaOwner(change));
+        }
+    }
+
+    /** Moves all that was dropped together with it. */
+    private void forgetSchemaOwner(Transaction.Builder change) {
+        MatchResult parts = KEY.matcher(key).results().findFirst().orElseThrow();
+        String from = key.substring(0, parts.start(4));
+        String to = key.substring(0, parts.start(3)) + "/";
+        Rights.moveUnder(change.requireUnchangedUnder(from).moveUnder(from, to), from, to);
     }
 
     /** Whether it has been seen to lie dropped for so long. */

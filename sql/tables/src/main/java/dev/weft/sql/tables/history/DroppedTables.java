@@ -77,7 +77,8 @@ public record DroppedTables(Catalog catalog, Store store, Access access, Duratio
         Snapshot snapshot = permissions.snapshot();
         return DroppedTable.tablesIn(snapshot).stream()
                 .filter(dropped -> !dropped.hasOutlived(snapshot, retention))
-                .filter(dropped -> permissions.isAdministrator() || dropped.wasManagedBy(snapshot, permissions.user()))
+                .filter(dropped -> permissions.isAdministrator()
+                        || dropped.managers(snapshot).anyMatch(permissions::ownsAs))
                 .toList();
     }
 

@@ -52,8 +52,8 @@ public final class AdmittingDispatcher extends DispatchManager {
     private final WriteOutcomes outcomes;
     private final Catalog catalog;
 
-    /** The catalog's revision when each statement arrived, for as long as the engine remembers the statement. */
-    private final Map<DispatchQuery, Long> arrivals = new MapMaker().weakKeys().makeMap();
+    /** The id of the account that sent each statement, for as long as the engine remembers the statement. */
+    private final Map<DispatchQuery, String> senders = new MapMaker().weakKeys().makeMap();
 
     @Inject
     AdmittingDispatcher(
@@ -98,7 +98,7 @@ public final class AdmittingDispatcher extends DispatchManager {
 
     @Override
     public ListenableFuture<Void> createQuery(QueryId id, Span span, Slug slug, SessionContext context, String text) {
-        long revision = catalog.latest().revision();
+        String sender = Accounts.idOf(catalog.latest(), context.getIdentity().getUser());
         SettableFuture<Void> created = SettableFuture.create();
         admission.asked(id);
         bypass.get().answers(id).thenAccept(answered -> {
@@ -109,7 +109,7 @@ public final class AdmittingDispatcher extends DispatchManager {
             }
         });
         created.addListener(
-                () -> getQueryTracker().tryGetQuery(id).ifPresent(query -> track(query, revision)),
+                () -> getQueryTracker().tryGetQuery(id).ifPresent(query -> track(query, sender)),
                 MoreExecutors.directExecutor());
         return Futures.nonCancellationPropagating(created);
     }
@@ -143,26 +143,22 @@ public final class AdmittingDispatcher extends DispatchManager {
                         .map(answered -> answered.updateQueryInfo(Optional.empty())));
     }
 
-    /** Tells the statements that arrived before a user took over the name of a dropped one. For an administrator there are none. */
-    Predicate<QueryId> beforeTheTimeOf(String user) {
+    /** Tells, among the statements sent under a user's name, those of another account. For an administrator there are none. */
+    Predicate<QueryId> ofANamesake(String user) {
         Snapshot snapshot = catalog.latest();
-        long since = Accounts.find(snapshot, user).map(Account::since).orElse(0L);
-        return since == 0 || Accounts.namesOf(snapshot, user).contains(Accounts.ADMINISTRATORS)
-                ? _ -> false
-                : id -> arrivedBy(id, since);
-    }
-
-    /** Whether a statement is known to have arrived before the catalog had gone past a revision. */
-    private boolean arrivedBy(QueryId id, long revision) {
-        return getQueryTracker()
+        Account account = Accounts.find(snapshot, user).orElse(null);
+        if (account == null || Accounts.namesOf(snapshot, user).contains(Accounts.ADMINISTRATORS)) {
+            return _ -> false;
+        }
+        // The sender of one that has just expired, or that a shortcut answered, is not known.
+        return id -> !account.isMeantBy(getQueryTracker()
                 .tryGetQuery(id)
-                .map(query -> arrivals.getOrDefault(query, Long.MAX_VALUE) <= revision)
-                // It has just expired, so it is among the oldest.
-                .orElse(true);
+                .map(query -> senders.getOrDefault(query, account.id()))
+                .orElse(Account.NO_ID));
     }
 
-    private void track(DispatchQuery query, long revision) {
-        arrivals.put(query, revision);
+    private void track(DispatchQuery query, String sender) {
+        senders.put(query, sender);
         admission.track(query);
         transactions.watch(query);
         query.addStateChangeListener(state -> {

@@ -33,7 +33,7 @@ public final class CancelById implements ContainerRequestFilter {
                     .getUser();
             if (passwords
                     && dispatcher.getQueryTracker().hasQuery(id)
-                    && dispatcher.beforeTheTimeOf(user).test(id)) {
+                    && dispatcher.ofANamesake(user).test(id)) {
                 throw new ForbiddenException();
             }
             admission.cancelIfSentBy(user, id);

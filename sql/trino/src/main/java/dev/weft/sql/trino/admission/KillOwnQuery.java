@@ -27,7 +27,7 @@ public final class KillOwnQuery extends KillQueryProcedure {
         boolean isEarlier = dispatcher.getQueryTracker().getAllQueries().stream()
                 .map(DispatchQuery::getQueryId)
                 .filter(known -> known.id().equals(id))
-                .anyMatch(dispatcher.beforeTheTimeOf(session.getUser()));
+                .anyMatch(dispatcher.ofANamesake(session.getUser()));
         Permissions.require(!isEarlier, "kill another user's query");
         super.killQuery(id, message, session);
     }

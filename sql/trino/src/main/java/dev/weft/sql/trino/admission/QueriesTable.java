@@ -51,7 +51,7 @@ public final class QueriesTable extends QuerySystemTable {
             ConnectorTransactionHandle transaction, ConnectorSession session, TupleDomain<Integer> constraint) {
         InMemoryRecordSet.Builder shown = InMemoryRecordSet.builder(QUERY_TABLE);
         try (RecordCursor rows = super.cursor(transaction, session, constraint)) {
-            Predicate<QueryId> isEarlier = passwords ? dispatcher.beforeTheTimeOf(session.getUser()) : _ -> false;
+            Predicate<QueryId> isEarlier = passwords ? dispatcher.ofANamesake(session.getUser()) : _ -> false;
             while (rows.advanceNextPosition()) {
                 String id = rows.getSlice(QUERY_ID).toStringUtf8();
                 if (!isEarlier.test(new QueryId(id))) {
