@@ -24,7 +24,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [In a cluster with few workers, a gateway that is resumed from a snapshot of its memory can undo a confirmed change](gateway-resumed-from-memory-forgets-commits.md) |  | **open** |
 | LOSS | [A gateway that was resumed from a snapshot of its memory could undo a confirmed change, although workers were running](gateway-resumed-from-memory-undid-commits.md) |  | fixed |
 | LOSS | [A gateway gave up what it had been sent, and the recovery then went on from another's damaged log](gateway-went-back-for-the-stump-of-another.md) |  | fixed |
-| LOSS | [If most gateways start on old disks, or all on empty ones, they can serve while the workers that know better are down](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
+| LOSS | [If most gateways start on old disks, they can serve while the workers that know better are down](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
 | LOSS | [Gateways that started on old disks served without their later changes unless a worker objected within five seconds](gateways-served-before-their-workers-came.md) |  | fixed |
 | LOSS | [Gateways went on by themselves without commits of which a leader had told them](gateways-went-on-without-commits-that-they-were-told-of.md) |  | fixed |
 | LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |

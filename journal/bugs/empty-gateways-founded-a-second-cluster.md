@@ -12,6 +12,6 @@
 **Cause.** The workers spoke twice a second, but were turned away as strangers once the new cluster had a name.
 
 **Fix.** Empty gateways listen for three seconds before they vote or answer (`Founding`). If a worker of any cluster speaks, they wait and name it, until they are restarted. To check only when the cluster is named would have been simpler. But three gateways would by then have a leader and a log, which could be written over a folder that is put back.
-[Workers that come later](gateways-serve-until-a-late-worker-objects.md) are not heard.
+Workers that came later were not heard, so empty gateways now [wait for a command](../founding.md), and it is the command that listens.
 
-**Cost.** A new cluster's first start takes up to three seconds longer.
+**Cost.** A new cluster needs `weft found`.

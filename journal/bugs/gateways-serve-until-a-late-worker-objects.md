@@ -1,4 +1,4 @@
-# If most gateways start on old disks, or all on empty ones, they can serve while the workers that know better are down
+# If most gateways start on old disks, they can serve while the workers that know better are down
 
 - **Area:** catalog
 - **Class:** LOSS
@@ -9,8 +9,8 @@
 
 **How it showed.** One of two workers is down while a change is made. The only gateway is put back, and starts beside that worker alone. It serves until the other returns.
 
-**Cause.** Gateways wait for [half of their workers](gateways-served-before-their-workers-came.md), and [empty ones](empty-gateways-founded-a-second-cluster.md) know of none. After a loss of power, no worker has the last 2.5 s.
+**Cause.** Gateways wait for [half of their workers](gateways-served-before-their-workers-came.md). After a loss of power, no worker has the last 2.5 s.
 
 **What was tried.** To wait for every worker would let one dead worker keep a cluster from starting. [A second reader](../losses-without-a-fix.md#the-fifth-reading) accepts that for two workers. With three or more, a jury for every commit is a fix that is left to try.
 
-**Until it is fixed.** Start the workers before any gateways whose disks were replaced or put back.
+**Until it is fixed.** Start the workers before any gateways whose disks were put back.

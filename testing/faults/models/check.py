@@ -70,6 +70,7 @@ def main():
         stack.callback(cluster.close)
         for node in range(5):
             cluster.start(node)
+        cluster.found()
         chosen = {name: getattr(stories, name) for name in given.stories if name != "lake"}
         if "lake" in given.stories:
             chosen["lake"] = Lake(cluster, stack).story

@@ -59,6 +59,10 @@ class Cluster:
                 stderr=log,
             )
 
+    def found(self):
+        command = [self.weft, "found", f"--gateways=127.0.0.1:{self.port}", f"--patience={PATIENCE}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
     def kill(self, node):
         self.processes[node].kill()
         self.processes[node].wait()

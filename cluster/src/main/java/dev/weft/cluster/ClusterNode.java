@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 public interface ClusterNode extends AutoCloseable {
     /**
      * Starts a node, and returns once it is a member with a current view of the catalog. It waits for the gateways for
-     * as long as that takes, logging why; so start a cluster's gateways side by side.
+     * as long as that takes, logging why; so start a cluster's gateways side by side, and a new cluster's {@link Founder} beside them.
      *
      * @throws ClusterException for what waiting cannot cure: a taken port, a wrong secret, another cluster's disk
      */

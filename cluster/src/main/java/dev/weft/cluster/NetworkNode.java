@@ -3,7 +3,9 @@ package dev.weft.cluster;
 import com.google.common.io.Closer;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
+import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.RemoteCatalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.health.Ailment;
@@ -36,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -52,6 +55,7 @@ final class NetworkNode implements ClusterNode {
     private final Closer parts = Closer.create();
     private final String bootId = Identity.randomId();
     private final Identity identity;
+    private final Founding founding;
     private final DiskMonitor disk;
     private final Handshake handshake;
     private final SocketRpc rpc;
@@ -70,6 +74,8 @@ final class NetworkNode implements ClusterNode {
             handshake = new Handshake(settings.secret(), identity.nodeId(), settings.encrypt());
             rpc = new SocketRpc(handshake, Address::rpcPort);
             parts.register(rpc::close);
+            founding = new Founding(identity::clusterId);
+            founding.serve(rpc, settings.gateways());
             early.accept(rpc);
             rpc.listen(
                     location.listenOn(location.address().rpcPort()),
@@ -81,9 +87,9 @@ final class NetworkNode implements ClusterNode {
             if (location.gateway()) {
                 RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
-                replicated.hearWitnesses(rpc);
+                replicated.hearWitnesses(rpc, founding::heard);
                 parts.register(replicated.compareClocks(settings.gateways())::close);
-                joiner.join(replicated, () -> replicated.claimVote(settings.gateways()));
+                joinAsGateway(joiner, replicated);
                 liveness = startMonitor(replicated);
             } else {
                 RemoteCatalog remote =
@@ -148,6 +154,7 @@ final class NetworkNode implements ClusterNode {
                 location.address(),
                 settings.gateways(),
                 identity::clusterId,
+                founding::obstacle,
                 gatewayLinks.apply(links),
                 gatewayLinks.apply(rpc),
                 listenerThread("catalog-listeners"));
@@ -155,6 +162,29 @@ final class NetworkNode implements ClusterNode {
         // Fall silent before the replica stops, as a killed process does, rather than answer from a closing one.
         parts.register(links::close);
         return replicated;
+    }
+
+    /** An empty gateway shows the notice only once it has heard all the others, of which any might have had the catalog. */
+    private void joinAsGateway(ClusterJoiner joiner, RaftCatalog replicated) {
+        AtomicReference<Registration> notice = new AtomicReference<>();
+        Runnable withdraw = () -> Optional.ofNullable(notice.getAndSet(null)).ifPresent(Registration::close);
+        try {
+            joiner.join(replicated, () -> {
+                replicated.claimVote(settings.gateways());
+                Optional<String> reason =
+                        replicated.whyNotAnswering().filter(_ -> clusterId().isEmpty());
+                if (reason.isEmpty() || !reason.equals(founding.obstacle())) {
+                    withdraw.run();
+                } else if (notice.get() == null) {
+                    notice.set(settings.foundingNotice().show(location.address(), location.bindAddress()));
+                }
+                if (reason.isPresent()) {
+                    throw new CatalogUnavailable("This gateway is not answering, because " + reason.get());
+                }
+            });
+        } finally {
+            withdraw.run();
+        }
     }
 
     private Witness startWitness(Path file, Member self, Catalog remote) {

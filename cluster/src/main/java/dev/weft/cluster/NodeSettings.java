@@ -29,7 +29,8 @@ public record NodeSettings(
         long memoryBytes,
         Secret secret,
         boolean encrypt,
-        JoinCondition joinCondition) {
+        JoinCondition joinCondition,
+        FoundingNotice foundingNotice) {
     public static Builder builder(Path directory, List<Address> gateways, int port) {
         return new Builder(directory, gateways, port);
     }
@@ -61,6 +62,7 @@ public record NodeSettings(
         private Secret secret = Secret.NONE;
         private boolean encrypt;
         private JoinCondition joinCondition = (_, _) -> {};
+        private FoundingNotice foundingNotice = (_, _) -> () -> {};
 
         private Builder(Path directory, List<Address> gateways, int port) {
             this.directory = directory;
@@ -115,6 +117,11 @@ public record NodeSettings(
             return this;
         }
 
+        public Builder foundingNotice(FoundingNotice foundingNotice) {
+            this.foundingNotice = foundingNotice;
+            return this;
+        }
+
         public NodeSettings build() {
             return new NodeSettings(
                     directory,
@@ -128,7 +135,8 @@ public record NodeSettings(
                     memoryBytes,
                     secret,
                     encrypt,
-                    joinCondition);
+                    joinCondition,
+                    foundingNotice);
         }
     }
 }

@@ -55,9 +55,26 @@ public final class TestCluster implements AutoCloseable {
     private record Launch(Thread thread, CompletableFuture<ClusterNode> node) {}
 
     TestCluster(Path root, int gatewayCount, int workerCount) {
+        this(root, gatewayCount);
+        int[] all = IntStream.range(0, gatewayCount + workerCount).toArray();
+        launch(all);
+        found(Duration.ZERO);
+        IntStream.of(all).forEach(this::node);
+    }
+
+    /** Starts no node. */
+    TestCluster(Path root, int gatewayCount) {
         this.root = root;
         nameGateways(IntStream.range(0, gatewayCount).toArray());
-        start(IntStream.range(0, gatewayCount + workerCount).toArray());
+    }
+
+    /** Runs {@code weft found}, and returns the cluster's id. */
+    String found(Duration hearing) {
+        try (var founder = new Founder(SECRET, true, PATIENCE, _ -> {})) {
+            return founder.found(gateways, hearing);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
     }
 
     void nameGateways(int... numbers) {

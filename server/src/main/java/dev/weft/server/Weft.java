@@ -4,6 +4,7 @@ import dev.weft.cluster.base.SettingsException;
 import dev.weft.server.admin.AwayCommand;
 import dev.weft.server.admin.CredentialsCommand;
 import dev.weft.server.admin.DrainCommand;
+import dev.weft.server.admin.FoundCommand;
 import dev.weft.server.admin.RecoverCommand;
 import dev.weft.server.admin.SecretCommand;
 import dev.weft.server.admin.StatusCommand;
@@ -41,6 +42,7 @@ public final class Weft {
             DemoCommand.class,
             LocalCommand.class,
             NodeCommand.class,
+            FoundCommand.class,
             SqlCommand.class,
             LoadCommand.class,
             UnloadCommand.class,

@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -73,7 +74,6 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final Address self;
     private final Rpc rpc;
     private final SnapshotPublisher publisher;
-    private final Founding founding;
     private final ReplicaSupervisor supervisor;
     private final GatewayClocks clocks;
     private final Leadership leadership;
@@ -88,27 +88,30 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
      * @param rpc for the gateways alone, and served by platform threads so that no other work can delay an election
      * @param workers for the calls to witnesses
      * @param clusterId empty until the disk has belonged to a cluster
+     * @param foundingObstacle why a gateway that knows no cluster may not begin one. It continues a sentence after "because"
      */
     public RaftCatalog(
             Path directory,
             Address self,
             List<Address> gateways,
             Supplier<String> clusterId,
+            Supplier<Optional<String>> foundingObstacle,
             Rpc rpc,
             Rpc workers,
             Executor listenerThread) {
         this.self = self;
         this.rpc = rpc;
         this.publisher = new SnapshotPublisher(Snapshot.EMPTY, listenerThread);
-        this.founding = new Founding(() -> !clusterId.get().isEmpty()
-                || publisher.latest().get(CLUSTER_KEY).isPresent());
         var incarnations = new Incarnations(directory.resolveSibling(Incarnations.FILE_NAME));
         this.supervisor = new ReplicaSupervisor(
                 directory,
                 self,
                 gateways,
                 clusterId,
-                founding,
+                () -> clusterId.get().isEmpty()
+                                && publisher.latest().get(CLUSTER_KEY).isEmpty()
+                        ? foundingObstacle.get()
+                        : Optional.empty(),
                 rpc,
                 incarnations,
                 new PanelCaller(workers, whereabouts, incarnations, threads),
@@ -266,6 +269,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         });
     }
 
+    /** Why this gateway takes no part in the catalog, if it does not. It continues a sentence after "because". */
+    public Optional<String> whyNotAnswering() {
+        return supervisor.whyNotAnswering();
+    }
+
     /** The gateway that leads, as far as this one knows. */
     public Optional<Address> leader() {
         return supervisor.leader();
@@ -281,12 +289,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         }
     }
 
-    /** Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach. */
-    public void hearWitnesses(Rpc workers) {
+    /**
+     * Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach.
+     *
+     * @param onWorker is given each worker's address and the id of its cluster
+     */
+    public void hearWitnesses(Rpc workers, BiConsumer<Address, String> onWorker) {
         workers.handle(Witness.TESTIFY, testimony -> {
-            if (!testimony.clusterId().isEmpty()) {
-                founding.heard(testimony.address());
-            }
+            onWorker.accept(testimony.address(), testimony.clusterId());
             whereabouts.note(testimony.node(), testimony.address());
             Address leader = leadership.requireLeader();
             return leader.equals(self)

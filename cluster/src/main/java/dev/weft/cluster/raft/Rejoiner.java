@@ -23,6 +23,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Questions the other gateways on behalf of a replica that has just started, until {@link RejoinRule} is satisfied. */
@@ -33,7 +34,7 @@ final class Rejoiner {
     private record Permission(Survivors survivors, Deadline lapses) {}
 
     private final Replica replica;
-    private final Founding founding;
+    private final Supplier<Optional<String>> foundingObstacle;
     private final Executor threads;
     private final Set<Address> known;
     private final WaitLogger waitLogger = new WaitLogger();
@@ -53,8 +54,8 @@ final class Rejoiner {
     private volatile Optional<Permission> permission = Optional.empty();
     private volatile String reason = "it has only just started";
 
-    Rejoiner(Replica replica, List<Address> gateways, Founding founding, Executor threads) {
-        this.founding = founding;
+    Rejoiner(Replica replica, List<Address> gateways, Supplier<Optional<String>> foundingObstacle, Executor threads) {
+        this.foundingObstacle = foundingObstacle;
         this.replica = replica;
         this.known = new HashSet<>(gateways);
         this.threads = threads;
@@ -157,7 +158,7 @@ final class Rejoiner {
         }
         // The only voter elects itself whatever its gate says, so its log is never empty for long.
         boolean mayFound = ((Bound) verdict).last().equals(LogPosition.NONE) || replica.isOnlyVoter();
-        Optional<String> objection = mayFound ? founding.obstacle() : Optional.empty();
+        Optional<String> objection = mayFound ? foundingObstacle.get() : Optional.empty();
         if (objection.isPresent()) {
             reason = objection.get();
             waitLogger.waiting("This gateway does not answer, because " + reason);

@@ -61,7 +61,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final Address self;
     private final List<Address> gateways;
     private final Supplier<String> clusterId;
-    private final Founding founding;
+    private final Supplier<Optional<String>> foundingObstacle;
     private final Rpc rpc;
     private final PanelCaller witnesses;
     private final Consumer<Snapshot> onSnapshot;
@@ -88,7 +88,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             Address self,
             List<Address> gateways,
             Supplier<String> clusterId,
-            Founding founding,
+            Supplier<Optional<String>> foundingObstacle,
             Rpc rpc,
             Incarnations incarnations,
             PanelCaller witnesses,
@@ -97,7 +97,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.self = self;
         this.gateways = gateways;
         this.clusterId = clusterId;
-        this.founding = founding;
+        this.foundingObstacle = foundingObstacle;
         this.rpc = rpc;
         this.witnesses = witnesses;
         this.onSnapshot = onSnapshot;
@@ -293,7 +293,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         Optional<String> obstacle =
                 voters.contains(self) ? replica.doubt() : Optional.of("the cluster's gateway was at " + voters);
         if (obstacle.isEmpty()) {
-            return founding.obstacle().map(RecoveryAnswer::refused).orElse(RecoveryAnswer.NOT_WAITING);
+            return foundingObstacle.get().map(RecoveryAnswer::refused).orElse(RecoveryAnswer.NOT_WAITING);
         }
         reopenAfter(replica, "an operator recovers its catalog", () -> folder.beginLineage(List.of(self), 0));
         return RecoveryAnswer.goesOn(obstacle.get());
@@ -428,7 +428,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         kept.ifPresent(promises -> replica.gate().resume(promises.term(), last));
         changeDue = FolderChange.NONE;
         failure = Optional.empty();
-        opened = new Opened(replica, new Rejoiner(replica, gateways, founding, witnesses.threads()));
+        opened = new Opened(replica, new Rejoiner(replica, gateways, foundingObstacle, witnesses.threads()));
     }
 
     /**

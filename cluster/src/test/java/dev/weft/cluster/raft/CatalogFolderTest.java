@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -39,7 +40,14 @@ final class CatalogFolderTest {
         for (int start = 0; start < 3; start++) {
             try (var rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
                     var catalog = new RaftCatalog(
-                            original.resolve("raft"), SELF, List.of(SELF), () -> "", rpc, rpc, Runnable::run)) {
+                            original.resolve("raft"),
+                            SELF,
+                            List.of(SELF),
+                            () -> "",
+                            Optional::empty,
+                            rpc,
+                            rpc,
+                            Runnable::run)) {
                 for (int change = 0; change < (start == 0 ? 70 : 5); change++) {
                     commit(catalog, 1);
                 }
@@ -240,7 +248,8 @@ final class CatalogFolderTest {
     void theNameOfANewSegmentIsSyncedBeforeAChangeInItIsConfirmed() throws IOException {
         var folder = new CatalogFolder(copies.resolve("raft"));
         try (var rpc = new SocketRpc(new Handshake(Secret.NONE, "gateway"), Address::raftPort);
-                var catalog = new RaftCatalog(folder.root(), SELF, List.of(SELF), () -> "", rpc, rpc, Runnable::run);
+                var catalog = new RaftCatalog(
+                        folder.root(), SELF, List.of(SELF), () -> "", Optional::empty, rpc, rpc, Runnable::run);
                 var recording = new Recording()) {
             commit(catalog, "");
             Path first = folder.segments().getLast().path();

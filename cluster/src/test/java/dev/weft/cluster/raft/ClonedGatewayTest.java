@@ -157,7 +157,8 @@ final class ClonedGatewayTest {
         Gateway(Address address) {
             this.address = address;
             Path directory = root.resolve("process-" + started.size()).resolve("raft");
-            catalog = new RaftCatalog(directory, address, addresses, () -> "", this, this, Runnable::run);
+            catalog = new RaftCatalog(
+                    directory, address, addresses, () -> "", Optional::empty, this, this, Runnable::run);
             started.add(this);
         }
 

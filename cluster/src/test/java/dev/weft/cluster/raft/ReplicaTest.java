@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
@@ -335,8 +336,8 @@ final class ReplicaTest {
     void aGatewayOfAnotherClusterIsNotFollowed() {
         Address other = gateways.get(1);
         rpc.listen(other.socket(other.raftPort()), Thread.ofPlatform().daemon().factory());
-        try (var _ =
-                new RaftCatalog(root.resolve("other/raft"), other, gateways, () -> "ours", rpc, rpc, Runnable::run)) {
+        try (var _ = new RaftCatalog(
+                root.resolve("other/raft"), other, gateways, () -> "ours", Optional::empty, rpc, rpc, Runnable::run)) {
             QuorumCaller stranger = caller("theirs");
             for (var endpoint : List.of(
                     RatisTransport.VOTE, RatisTransport.APPEND, RatisTransport.INSTALL, RatisTransport.TAKE_LEAD)) {

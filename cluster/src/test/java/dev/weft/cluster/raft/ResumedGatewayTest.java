@@ -271,8 +271,8 @@ final class ResumedGatewayTest {
     private Address startAlone(int workerCount) {
         Address only = new Address("g", 1);
         Node node = connect(only);
-        RaftCatalog catalog =
-                new RaftCatalog(root.resolve("raft"), only, List.of(only), () -> "", node, node, Runnable::run);
+        RaftCatalog catalog = new RaftCatalog(
+                root.resolve("raft"), only, List.of(only), () -> "", Optional::empty, node, node, Runnable::run);
         catalogs.put(only, catalog);
         living = workers(workerCount);
         put(only, "old");
@@ -406,8 +406,8 @@ final class ResumedGatewayTest {
     void theOnlyGatewayStopsWhenAWorkerHasSeenAnEntryThatItHasWrittenOver() {
         Address only = new Address("g", 1);
         Node node = connect(only);
-        RaftCatalog catalog =
-                new RaftCatalog(root.resolve("raft"), only, List.of(only), () -> "", node, node, Runnable::run);
+        RaftCatalog catalog = new RaftCatalog(
+                root.resolve("raft"), only, List.of(only), () -> "", Optional::empty, node, node, Runnable::run);
         catalogs.put(only, catalog);
         parts.add(catalog::close);
         put(only, "old");
@@ -497,7 +497,8 @@ final class ResumedGatewayTest {
         for (Address gateway : gateways) {
             Node node = connect(gateway);
             Path directory = root.resolve(gateway.host()).resolve("raft");
-            RaftCatalog catalog = new RaftCatalog(directory, gateway, gateways, () -> "", node, node, Runnable::run);
+            RaftCatalog catalog =
+                    new RaftCatalog(directory, gateway, gateways, () -> "", Optional::empty, node, node, Runnable::run);
             catalogs.put(gateway, catalog);
             parts.add(catalog.keepWitnesses(() -> living, _ -> true));
             parts.add(catalog::close);

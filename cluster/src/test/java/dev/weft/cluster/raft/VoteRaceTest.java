@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,7 +57,9 @@ final class VoteRaceTest {
         for (Address gateway : GATEWAYS) {
             Node node = new Node(gateway);
             Path folder = root.resolve(gateway.host()).resolve("raft");
-            catalogs.put(gateway, new RaftCatalog(folder, gateway, GATEWAYS, () -> "", node, node, Runnable::run));
+            catalogs.put(
+                    gateway,
+                    new RaftCatalog(folder, gateway, GATEWAYS, () -> "", Optional::empty, node, node, Runnable::run));
         }
         GATEWAYS.forEach(gateway -> put(gateway, "old"));
         GATEWAYS.forEach(this::read);

@@ -7,13 +7,12 @@ import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.cluster.rpc.SocketRpc;
 import dev.weft.server.cli.CommandException;
-import dev.weft.server.cli.Gateway;
 import java.nio.charset.Charset;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Scanner;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -25,23 +24,8 @@ import picocli.CommandLine.Option;
             "Workers may go on running; writes that were under way fail, and can be sent again."
         })
 public final class RecoverCommand implements Runnable {
-    @Option(
-            names = "--gateways",
-            required = true,
-            split = ",",
-            paramLabel = "HOST[:PORT]",
-            description = "All of them.")
-    private List<String> gateways;
-
-    @Option(names = "--secret-file", paramLabel = "FILE", description = "A local cluster's is D/secret.")
-    private Path secretFile;
-
-    /**
-     * This lets the command talk to gateways that encrypt, and gains nothing else. It is off because the nodes' own
-     * option is, and must be given exactly when they have that. See journal/tls-links.md.
-     */
-    @Option(names = "--encrypt", description = "If the nodes were started with it.")
-    private boolean encrypt;
+    @Mixin
+    private OperatorOptions cluster;
 
     /**
      * This lets a script recover whatever that costs. It is off because a node that is only down may have the missing
@@ -52,24 +36,23 @@ public final class RecoverCommand implements Runnable {
 
     @Override
     public void run() {
-        List<Address> addresses = gateways.stream()
-                .map(text -> Address.parse(text, Gateway.DEFAULT_PORT))
-                .toList();
-        Secret secret = secretFile == null ? Secret.NONE : Secret.read(secretFile);
+        List<Address> addresses = cluster.gateways();
+        Secret secret = cluster.secret();
+        boolean encrypt = cluster.encrypt();
         boolean moveMayLose =
                 CatalogRecovery.survivors(addresses, secret, encrypt).moveMayLose();
         if (moveMayLose) {
             System.out.println(
                     "The gateways have moved, and the folders that came with them may lack confirmed changes.");
         }
-        if ((warnOfMissingFiles(addresses, secret) || moveMayLose) && !yes && !operatorAgrees()) {
+        if ((warnOfMissingFiles(addresses, secret, encrypt) || moveMayLose) && !yes && !operatorAgrees()) {
             throw new CommandException("nothing was recovered; to go on all the same, answer yes or give --yes");
         }
         CatalogRecovery.force(addresses, secret, encrypt).forEach(System.out::println);
     }
 
     /** Returns whether there was anything to warn of. */
-    private boolean warnOfMissingFiles(List<Address> addresses, Secret secret) {
+    private boolean warnOfMissingFiles(List<Address> addresses, Secret secret, boolean encrypt) {
         Optional<RecoveryCheck> check;
         try (var nodes = new SocketRpc(new Handshake(secret, "operator", encrypt), Address::rpcPort)) {
             check = CatalogRecovery.preview(addresses, secret, encrypt)

@@ -47,6 +47,7 @@ public final class DemoCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, dir)));
         System.out.printf("Starting %d nodes, each a process of its own, in %s%n%n", nodes, dir);
         cluster.launch(cluster.all());
+        cluster.foundIfNew();
         cluster.awaitServing(cluster.all());
 
         System.out.printf("The console is at %s%n%n", cluster.gateway(0).uri());

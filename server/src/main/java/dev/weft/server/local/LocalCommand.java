@@ -3,6 +3,7 @@ package dev.weft.server.local;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
@@ -85,7 +86,7 @@ public final class LocalCommand {
          * This saves the wait for the nodes, which was 16 to 29 s for five. It is off so that the next command finds a
          * cluster that serves. Use it in a script that waits by itself. See journal/launching-nodes.md.
          */
-        @Option(names = "--no-wait", description = "Return as soon as the processes exist.")
+        @Option(names = "--no-wait", description = "Return once the processes exist, and the cluster is founded.")
         private boolean noWait;
 
         @Override
@@ -94,12 +95,13 @@ public final class LocalCommand {
             var cluster = new LocalNodes(selection.dir, settings);
             List<Integer> wanted = selection.among(cluster);
             List<Integer> launched = cluster.launch(wanted);
-            if (noWait) {
-                return 0;
-            }
             try {
+                cluster.foundIfNew();
+                if (noWait) {
+                    return 0;
+                }
                 cluster.awaitServing(wanted);
-            } catch (CommandException e) {
+            } catch (CommandException | ClusterException e) {
                 cluster.stop(launched);
                 throw e;
             }

@@ -5,10 +5,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 
+import dev.weft.cluster.Founder;
+import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.node.NodeCommand;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,6 +42,7 @@ public final class LocalNodes {
 
     private final Path dir;
     private final LocalSettings settings;
+    private boolean secretIsNew;
 
     public LocalNodes(Path dir, LocalSettings settings) throws IOException {
         this.dir = Files.createDirectories(dir).toRealPath();
@@ -61,7 +66,7 @@ public final class LocalNodes {
         return IntStream.range(0, settings.nodes()).boxed().toList();
     }
 
-    /** Launches those of the nodes that are down, and says which they were. */
+    /** Launches those of the nodes that are down, and says which they were. A new cluster then needs {@link #foundIfNew}. */
     public List<Integer> launch(List<Integer> nodes) throws IOException, InterruptedException {
         try (var lockFile = FileChannel.open(dir.resolve("local.lock"), CREATE, WRITE);
                 var _ = lockFile.lock()) {
@@ -70,17 +75,38 @@ public final class LocalNodes {
                     .toList();
             if (!Files.exists(secretFile())) {
                 Secret.create(secretFile());
+                secretIsNew = true;
             }
             if (settings.coresPerNode() > 0) {
                 HostResources.checkCanPin(settings.nodes(), settings.coresPerNode());
             }
             awaitFreePorts(down);
+            if (LocalSettings.read(dir).isEmpty()) {
+                Files.write(unfoundedFile(), new byte[0]);
+            }
             settings.write(dir);
             for (int index : down) {
                 process(index).launch(command(index));
             }
             return down;
         }
+    }
+
+    /** Founds the cluster the first time that all its gateways run, and never again, whatever becomes of their folders. */
+    public void foundIfNew() throws IOException, InterruptedException {
+        List<Integer> gateways = all().subList(0, settings.gateways());
+        if (!Files.exists(unfoundedFile()) || running(gateways).size() < gateways.size()) {
+            return;
+        }
+        try (var founder = new Founder(
+                Secret.read(secretFile()), settings.encrypt(), START_LIMIT, _ -> checkStillRunning(gateways))) {
+            founder.found(
+                    List.of(new Address("127.0.0.1", settings.port())), secretIsNew ? Duration.ZERO : Founder.HEARING);
+        } catch (Founder.AlreadyFounded _) {
+            // An earlier start was cut short just after the founding, or another runs beside this one.
+        }
+        Files.deleteIfExists(unfoundedFile());
+        DurableFiles.sync(dir);
     }
 
     /** Returns when every running gateway reads the catalog and can send work to all of these nodes, unless drained. */
@@ -120,8 +146,16 @@ public final class LocalNodes {
         }
     }
 
-    /** Names the stopped nodes, if there are any and one of these gateways has not begun to serve. */
+    /** Says that these gateways are empty, or names the stopped nodes if one of the gateways has not begun to serve. */
     Optional<String> whyStillStarting(Set<Integer> gateways) {
+        if (gateways.stream().map(this::process).allMatch(NodeProcess::awaitsFounding)) {
+            return Optional.of("%s with --gateways 127.0.0.1:%d --secret-file %s%s"
+                    .formatted(
+                            NodeCommand.UNFOUNDED,
+                            settings.port(),
+                            secretFile(),
+                            settings.encrypt() ? " --encrypt" : ""));
+        }
         String stopped = all().stream()
                 .map(this::process)
                 .filter(node -> node.running().isEmpty())
@@ -271,6 +305,11 @@ public final class LocalNodes {
 
     private NodeProcess process(int index) {
         return new NodeProcess(dir, index);
+    }
+
+    /** It is there from a cluster's first start until its founding. */
+    private Path unfoundedFile() {
+        return dir.resolve("unfounded");
     }
 
     private Path secretFile() {

@@ -56,6 +56,11 @@ record NodeProcess(Path clusterDir, int index) {
         return printed().stream().anyMatch(line -> line.startsWith(NodeCommand.SERVING));
     }
 
+    /** Whether the node has waited for {@code weft found} since it was last started, and has not served. */
+    boolean awaitsFounding() {
+        return printed().contains(NodeCommand.UNFOUNDED) && !hasServed();
+    }
+
     private List<String> printed() {
         try {
             return Files.readAllLines(output());

@@ -2,6 +2,7 @@ package dev.weft.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.weft.cluster.FoundingNotice;
 import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.base.SettingsException;
 import dev.weft.cluster.rpc.Address;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Option;
         description = "Runs one node of a cluster. The same line works on every machine.")
 public final class NodeCommand implements Callable<Integer> {
     public static final String SERVING = "weft: serving at ";
+    public static final String UNFOUNDED = "weft: waiting, because " + FoundingNotice.REASON;
 
     private static final int PATIENCE_SECONDS = 30;
 
@@ -112,12 +114,13 @@ public final class NodeCommand implements Callable<Integer> {
         var resources =
                 new NodeResources(threads, memory.bytes(), Runtime.getRuntime().maxMemory());
         MountGuard mountGuard = MountGuard.of(dir.toAbsolutePath());
+        PrintStream terminal = System.err;
         NodeSettings settings = settings()
+                .foundingNotice(new UnfoundedPage(securityOptions, secret(), terminal))
                 .joinCondition(mountGuard)
                 .cores(resources.threads())
                 .memoryBytes(resources.memoryBytes())
                 .build();
-        PrintStream terminal = System.err;
         Duration keptFor = Retention.of(retention);
         mountGuard.check(settings.describeANewNode());
         PrivateFolder.claim(settings.directory());
@@ -128,7 +131,7 @@ public final class NodeCommand implements Callable<Integer> {
 
         var hint = CompletableFuture.runAsync(
                 () -> terminal.println("weft: not serving yet; are the gateways " + settings.gateways()
-                        + " up and reachable? Still trying, see " + log),
+                        + " up, reachable and founded? Still trying, see " + log),
                 CompletableFuture.delayedExecutor(PATIENCE_SECONDS, SECONDS));
         try {
             Node node = Node.start(settings, resources, securityOptions, keptFor);
@@ -156,7 +159,11 @@ public final class NodeCommand implements Callable<Integer> {
                 .rack(rack)
                 .computes(!dedicated)
                 .encrypt(securityOptions.encrypt())
-                .secret(secretFile == null ? Secret.NONE : Secret.read(secretFile));
+                .secret(secret());
+    }
+
+    private Secret secret() {
+        return secretFile == null ? Secret.NONE : Secret.read(secretFile);
     }
 
     private List<Address> gatewayAddresses() {

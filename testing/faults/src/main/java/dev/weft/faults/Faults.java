@@ -309,6 +309,7 @@ public final class Faults implements Callable<Integer> {
         var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory, threads, history);
         try (var rig = new Rig(blueprint, folder, possible.stream().anyMatch(Kind::setsClocks))) {
             rig.start(nodes - addedNodes);
+            rig.found();
             List<URI> urls = IntStream.range(0, gateways).mapToObj(rig::url).toList();
             Workload workload = start(gateways(urls, guarded ? rig.secret() : null, folder), nodes, folder, recorder);
             workload.auditDisks(rig::disksHolding);

@@ -69,6 +69,12 @@ final class GuardedCluster implements AutoCloseable {
     }
 
     void launch(int count, int gateways, String... options) throws IOException {
+        launchUnfounded(count, gateways, options);
+        found(List.of(options).contains("--encrypt"));
+        awaitServing(count);
+    }
+
+    void launchUnfounded(int count, int gateways, String... options) throws IOException {
         String list = IntStream.range(0, gateways)
                 .mapToObj(node -> host + ":" + port(node))
                 .collect(Collectors.joining(","));
@@ -85,6 +91,19 @@ final class GuardedCluster implements AutoCloseable {
                     .redirectOutput(dir.resolve("node-" + node + ".out").toFile())
                     .start());
         }
+    }
+
+    void found(boolean encrypt) {
+        Distribution.weft(
+                        "found",
+                        "--gateways=" + host + ":" + port(0),
+                        "--secret-file=" + secret,
+                        "--encrypt=" + encrypt,
+                        "--patience=180")
+                .orThrow();
+    }
+
+    void awaitServing(int count) throws IOException {
         for (int node = 0; node < count; node++) {
             Path out = dir.resolve("node-" + node + ".out");
             Await.until(

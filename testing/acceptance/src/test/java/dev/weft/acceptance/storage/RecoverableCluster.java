@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.weft.cluster.CatalogRecovery;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.Founder;
 import dev.weft.cluster.NodeSettings;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
@@ -70,9 +71,12 @@ abstract class RecoverableCluster {
     private Path root;
 
     @BeforeAll
-    void start(@TempDir Path directory) {
+    void start(@TempDir Path directory) throws InterruptedException {
         root = directory;
         launch(0, 1, 2, 3, 4, 5);
+        try (var founder = new Founder(Secret.NONE, false, Duration.ofSeconds(90), _ -> {})) {
+            founder.found(gateways, Duration.ZERO);
+        }
         nodes.values().forEach(CompletableFuture::join);
     }
 

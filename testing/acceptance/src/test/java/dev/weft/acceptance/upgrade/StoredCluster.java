@@ -66,6 +66,7 @@ final class StoredCluster implements AutoCloseable {
         String gateways = IntStream.range(0, NODES)
                 .mapToObj(node -> HOST + ":" + (FIRST_PORT + node))
                 .collect(Collectors.joining(","));
+        boolean isNew = !Files.exists(dir.resolve("node-0"));
         for (int node = 0; node < NODES; node++) {
             var builder = new ProcessBuilder(
                     launcher.toString(),
@@ -89,6 +90,9 @@ final class StoredCluster implements AutoCloseable {
                     .redirectOutput(output(node).toFile())
                     .start());
         }
+        if (isNew) {
+            found();
+        }
         for (int node = 0; node < NODES; node++) {
             Path output = output(node);
             Await.until(
@@ -106,6 +110,21 @@ final class StoredCluster implements AutoCloseable {
                 return sql.longValue("SELECT count(*) FROM system.runtime.nodes WHERE state = 'active'") == NODES;
             }
         });
+    }
+
+    /** Releases before format 5 have no such command, and found a cluster by themselves. */
+    private void found() {
+        if (Command.run(launcher.toString(), "--help").out().contains("\n  found ")) {
+            Command.run(
+                            List.of(
+                                    launcher.toString(),
+                                    "found",
+                                    "--gateways=" + HOST + ":" + FIRST_PORT,
+                                    "--secret-file=" + dir.resolve("secret"),
+                                    "--patience=180"),
+                            Map.of("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + dir.resolve("hosts")))
+                    .orThrow();
+        }
     }
 
     Sql admin() {

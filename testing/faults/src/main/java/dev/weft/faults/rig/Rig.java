@@ -78,14 +78,23 @@ public final class Rig implements AutoCloseable {
         return nodes().subList(0, blueprint.gateways());
     }
 
-    /** Runs {@code weft recover}. It may fail because too few gateways answer or none is waiting, and for nothing else. */
-    public void recoverCatalog() {
+    /** Founds the cluster, once its gateways have been started for the first time. */
+    public void found() {
+        asOperator("found", "--patience=240").orThrow();
+    }
+
+    private Command asOperator(String command, String option) {
         List<String> words =
-                new ArrayList<>(List.of("recover", "--yes", "--gateways=" + gateways, "--secret-file=" + secret));
+                new ArrayList<>(List.of(command, option, "--gateways=" + gateways, "--secret-file=" + secret));
         if (blueprint.guarded()) {
             words.add("--encrypt");
         }
-        Command command = Distribution.weft(words, Map.of());
+        return Distribution.weft(words, Map.of());
+    }
+
+    /** Runs {@code weft recover}. It may fail because too few gateways answer or none is waiting, and for nothing else. */
+    public void recoverCatalog() {
+        Command command = asOperator("recover", "--yes");
         if (Stream.of("No gateway was told.", "Nothing was recovered.").noneMatch(command.err()::contains)) {
             command.orThrow();
         }

@@ -4,6 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.ClusterCertificate;
+import dev.weft.cluster.rpc.Secret;
 import io.airlift.security.pem.PemReader;
 import io.airlift.security.pem.PemWriter;
 import io.trino.spi.HostAddress;
@@ -13,10 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 
 /**
  * How the engine listens. Clients always use a gateway's base port. Trino has one plain port and one for TLS, so where
@@ -72,7 +77,11 @@ public record ListenerSettings(
         }
         try {
             if (properties.containsKey("http-server.https.port")) {
-                properties.put("http-server.https.keystore.path", write(directory.resolve("key.pem"), ownKey(node)));
+                properties.put(
+                        "http-server.https.keystore.path",
+                        write(
+                                directory.resolve("key.pem"),
+                                ownKey(node.secret(), self.address().host(), self.gateway())));
             }
             if (encrypt) {
                 String trusted = new ClusterCertificate(node.secret()).authority()
@@ -94,10 +103,27 @@ public record ListenerSettings(
         properties.put(protocol + ".port", String.valueOf(port));
     }
 
-    private String ownKey(ClusterNode node) throws IOException, GeneralSecurityException {
-        if (certificate.isEmpty() || !node.self().gateway()) {
-            return new ClusterCertificate(node.secret())
-                    .issueTo(node.self().address().host());
+    /** What a gateway shows its clients, for a server other than the engine's. */
+    public SSLContext gatewaysTls(Secret secret, String host) throws IOException, GeneralSecurityException {
+        String pem = ownKey(secret, host, true);
+        char[] noPassword = {};
+        KeyStore keys = KeyStore.getInstance("JKS");
+        keys.load(null, null);
+        keys.setKeyEntry(
+                "gateway",
+                PemReader.loadPrivateKey(pem, Optional.empty()),
+                noPassword,
+                PemReader.readCertificateChain(pem).toArray(Certificate[]::new));
+        KeyManagerFactory keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keyManagers.init(keys, noPassword);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keyManagers.getKeyManagers(), null, null);
+        return context;
+    }
+
+    private String ownKey(Secret secret, String host, boolean gateway) throws IOException, GeneralSecurityException {
+        if (certificate.isEmpty() || !gateway) {
+            return new ClusterCertificate(secret).issueTo(host);
         }
         Path keyFile = key.or(() -> certificate).orElseThrow();
         // Loading the key here fails with one line, where Trino's error would take pages.
