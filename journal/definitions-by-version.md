@@ -64,7 +64,7 @@ Means, bounds and knots stay. New ones could be made up for only within the old 
 - A view may list its columns. Refusing the change would protect stored views but no application, and an error would stop both at the moment of publishing. So a column that a change brings is NULL where an input lacks it.
   A misspelt name then changed predictions without a word, so each such statement gets a warning that names the column. The short path keeps it with its plan, so old clients stay fast.
   No rule can refuse the misspelt name and still score every input that was valid before. `predict` passes unknown columns through, so `SELECT x, dok FROM t` is valid before a refit brings `dock`. An old client may send
-  exactly the statement, over the same table, that a new client sends by mistake. Whatever looks at the statement, the tables and the model must give both one answer, be it by distance of names, by types or by unused columns.
+  exactly the statement, over the same table, that a new client sends by mistake. Whatever looks at the statement, the tables and the model must give both one answer, be it by distance of names, by types or by unused columns. [That answer is now a refusal.](inputs-that-change.md#a-column-that-the-input-lacks)
 
 **A cross** hashed a category's position, and new values move those of `(other)` and NULL. They now keep their codes. The vectors of `(other)` cannot be copied for a new value, since a key does not show its parts. So that refit is not published. Nor is one that gives
 terms to a bag which ignored unknown ones, since a bag of only those was flagged as empty.

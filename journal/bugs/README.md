@@ -399,6 +399,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A source with map_agg gave other weights on every run](map-agg-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [A source's mean of intervals depended on the order of its rows](mean-of-intervals-depended-on-the-order-of-rows.md) |  | fixed |
 | WRONG | [`evaluate` made a partition of no rows, and `feature_importance` gave NaN for rows without weight](measures-of-no-rows-gave-a-row.md) |  | fixed |
+| WRONG | [A misspelt column that a refit had brought was scored as NULL](misspelt-column-was-scored-as-null.md) | D212 | fixed |
 | WRONG | [A model without a label was promoted to a classifier](model-without-a-label-was-promoted-to-a-classifier.md) |  | fixed |
 | WRONG | [A source with a NEAREST join gave other weights on every run](nearest-join-made-a-source-unrepeatable.md) |  | fixed |
 | WRONG | [That a number was NULL could not be learned](null-number-could-not-be-learned.md) |  | fixed |
@@ -408,9 +409,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [`training_batch` listed other rows than an older release trained on, if a mended fault of the SQL engine had changed them](older-batches-are-listed-from-mended-rows.md) |  | fixed |
 | WRONG | [A holdout took all copies of one row, or none, if most other rows differed](one-common-row-stayed-on-one-side.md) |  | fixed |
 | WRONG | [ONNX lost a label's digits, and did not know padded text](onnx-lost-digits-and-padded-text.md) |  | fixed |
+| WRONG | [An ONNX file took a derived column under the name of the raw one](onnx-took-a-derived-column-under-the-raw-name.md) | D211 | fixed |
 | WRONG | [A source could call random() in the argument of a table function](random-in-a-table-functions-argument.md) |  | fixed |
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A refit or an import of an older version was published with other predictions](refit-of-an-older-transform-was-published.md) |  | fixed |
+| WRONG | [A refit overlooked an id or a feature that it took from another table's column of the same name](refit-overlooks-an-id-of-the-same-name-in-another-table.md) | D209 | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored version predicted otherwise than its original](restored-version-predicted-otherwise.md) |  | fixed |
 | WRONG | [Rows changed sides, and derived features their meaning, when a column got another type](rows-change-sides-when-a-text-loses-its-spelling.md) |  | fixed |
@@ -472,7 +475,6 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`predict` in a row pattern failed with an internal error](predict-in-a-row-pattern-got-an-internal-error.md) |  | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
 | PROMISE | [A refit overlooked some new formulas, and started afresh for some old ones](refit-misjudged-formulas.md) |  | fixed |
-| PROMISE | [A refit overlooks an id or a feature that it takes from another table's column of the same name](refit-overlooks-an-id-of-the-same-name-in-another-table.md) |  | **open** |
 | PROMISE | [A refit overlooks an id or a column that its new query derives otherwise](refit-overlooks-what-its-query-derives-otherwise.md) |  | fixed |
 | PROMISE | [A refit took a passing fault for a query with other rows](refit-took-a-fault-for-other-rows.md) |  | fixed |
 | PROMISE | [A refitted model's export was refused by a model of its own definition](refitted-export-was-refused-by-its-own-definition.md) |  | fixed |

@@ -1,19 +1,16 @@
-# A refit overlooks an id or a feature that it takes from another table's column of the same name
+# A refit overlooked an id or a feature that it took from another table's column of the same name
 
 - **Area:** models
-- **Class:** PROMISE
-- **State:** open
+- **Class:** WRONG
+- **State:** fixed
 - **Found by:** an independent test of refits
-- **Reproduction:** none
-- **Test:** `VerdictsTest.anIdFromTheOtherSideOfAJoinSplitsAnew`
-- **Known issue:** A `REFIT` does not notice that its query takes a column from another table, if both stored columns have the same name. If that is the `id`, held-out rows change sides without a note.
+- **Reproduction:** D209
+- **Test:** `VerdictsTest.aColumnOfTheSameNameFromElsewhereIsAChange`, `VerdictsTest.anIdFromTheOtherSideOfAJoinSplitsAnew`, `VerdictsTest.aJoinThatIsWrittenOtherwiseChangesNothing`, `VerdictsTest.aLabelFromElsewhereIsListed`
 
-**How it showed.** A refit from `shipments.id` to `customers.id`, over the same join, listed no change and was published. Through a column of another name, the same ids gave the note that the holdout is split anew.
+**How it showed.** A refit from `shipments.weight` to `customers.weight`, over the same join, listed no change and was published, at an accuracy of 0.51 after 1.00. One from `shipments.id` to `customers.id` moved held-out rows without a note. We had filed this as a mere broken promise.
 
-**Cause.** [A formula](refit-overlooks-what-its-query-derives-otherwise.md) ends at the names of stored columns, so that a model can move to a copy of its table. It also takes all values of a `VALUES` list for one.
+**Cause.** [A formula](refit-overlooks-what-its-query-derives-otherwise.md) ended at the names of stored columns, so that a model could move to a copy of its table. It also took all values of a `VALUES` list for one.
 
-**Fix.** None yet. Naming the tables that both queries read would tell these apart, but not the two sides of a table's join with itself, and it would let columns start afresh when a model moves between those tables.
+**Fix.** A column now also has an origin: its table, and the conditions by which that is joined. If the origin differs, the values decide. [The journal](../inputs-that-change.md#a-column-from-elsewhere) has the rules.
 
-**Until it is fixed.** Create a new model when its `id` changes. Give a feature that changes its meaning a new name.
-
-**Cost.** None.
+**Cost.** Up to three more scans of each query, if an origin differs. A model that moves to a table with other rows keeps its weights, but that refit is no longer published by itself.

@@ -1,7 +1,6 @@
 package dev.weft.training.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.collect.ImmutableSortedMap;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.ExtraInputs;
 import dev.weft.language.IntegerProducts;
@@ -15,7 +14,6 @@ import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
-import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.fit.InputGroups;
@@ -38,8 +36,6 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * @param skippedRows those left out for their NULL label
      * @param extra what the program reads beside its plain features
      * @param scanCoreSeconds what reading the source cost when the model was created, or 0 if that is not known. Only forecasts use it
-     * @param optionalColumns the SQL type of each column that the model's name did not need at some time. A client of that time does
-     *     not pass it, and it then counts as NULL
      * @param firstSkippedShare the share of NULL labels when the model was created, if that is not the share among the fitted rows
      */
     public record Inputs(
@@ -50,11 +46,9 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
             long skippedRows,
             ExtraInputs extra,
             double scanCoreSeconds,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> optionalColumns,
+
             @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Double> firstSkippedShare) {
         public Inputs {
-            optionalColumns = ImmutableSortedMap.copyOf(
-                    Objects.requireNonNullElse(optionalColumns, Map.of()), ColumnSpelling.ORDER);
             extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
         }
 
@@ -70,43 +64,13 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                 long skippedRows,
                 ExtraInputs extra,
                 double scanCoreSeconds) {
-            this(
-                    encoding,
-                    featureWidth,
-                    labelWidth,
-                    rows,
-                    skippedRows,
-                    extra,
-                    scanCoreSeconds,
-                    Map.of(),
-                    Optional.empty());
-        }
-
-        public Inputs withOptionalColumns(Map<String, String> others) {
-            return new Inputs(
-                    encoding,
-                    featureWidth,
-                    labelWidth,
-                    rows,
-                    skippedRows,
-                    extra,
-                    scanCoreSeconds,
-                    others,
-                    firstSkippedShare);
+            this(encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, Optional.empty());
         }
 
         /** These inputs with another encoding of the same widths. */
         public Inputs encodedIn(FileRef file) {
             return new Inputs(
-                    file,
-                    featureWidth,
-                    labelWidth,
-                    rows,
-                    skippedRows,
-                    extra,
-                    scanCoreSeconds,
-                    optionalColumns,
-                    firstSkippedShare);
+                    file, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, firstSkippedShare);
         }
 
         /** These inputs in place of earlier ones. The rows of a refit may be those of a bad night, so they set no standard. */
@@ -122,15 +86,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
 
         private Inputs usuallySkipping(double share) {
             return new Inputs(
-                    encoding,
-                    featureWidth,
-                    labelWidth,
-                    rows,
-                    skippedRows,
-                    extra,
-                    scanCoreSeconds,
-                    optionalColumns,
-                    Optional.of(share));
+                    encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, Optional.of(share));
         }
 
         public double usualSkippedShare() {

@@ -78,6 +78,39 @@ final class ExchangeTest {
         assertThat(export("exported", "tagged.onnx", "--tag=halfway")).hasSameBinaryContentAs(file);
     }
 
+    /** The runtime is given only the names that are listed here, so the raw weight and colour would not do. */
+    @Test
+    void onnxTakesNoDerivedColumnUnderTheNameOfARawOne() throws OrtException {
+        sql.execute("""
+                CREATE OR REPLACE MODEL derived WITH (label = 'amount', task = 'regression')
+                TRANSFORM (ln(weight) AS weight, b AS a, a AS b, 2 * a AS twice, id, upper(colour) AS colour, amount)
+                AS SELECT id, 1e0 * id AS weight, sin(id) AS a, cos(id) AS b, 0 AS "derived.b", colour, amount FROM things""");
+        sql.execute("TRAIN MODEL derived FOR 20 ITERATIONS");
+
+        Map<String, Object> outputs = OnnxFile.run(
+                export("derived", "derived.onnx"),
+                Map.of(
+                        "derived.weight",
+                        new double[] {Math.log(20)},
+                        "derived.a",
+                        new double[] {0.5},
+                        "derived.derived.b",
+                        new double[] {0.25},
+                        "twice",
+                        new double[] {0.5},
+                        "id",
+                        new double[] {7},
+                        "derived.colour",
+                        new String[] {"X"}));
+
+        assertThat((double) ((float[]) outputs.get("prediction"))[0])
+                .isCloseTo(
+                        sql.doubleValue(
+                                "SELECT predict('derived', ROW(20 AS weight, 0.25 AS a, 0.5 AS b, 7 AS id, 'x' AS colour)).prediction"),
+                        within(1e-4));
+        sql.execute("DROP MODEL derived");
+    }
+
     /** Without it, an export that broke off would look whole to a browser, or to most HTTP libraries. */
     @Test
     void aClientThatAcceptsCompressionIsToldTheLength() throws IOException, InterruptedException {

@@ -7,18 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.SQLWarning;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,7 +87,7 @@ final class ChangingModelsTest {
         train("holdout = 0.3, embed = ARRAY['site'], learning_rate = 0.02", "x, carrier, site");
         long refitted = refit("AS SELECT id, x, y, fate FROM loads WHERE id < 600", false);
 
-        assertThat(greatestDifference(30, refitted, "SELECT id, x, 'unheard of' AS carrier, -1 AS site FROM loads"))
+        assertThat(greatestDifference(30, refitted, "SELECT id, x, y, 'unheard of' AS carrier, -1 AS site FROM loads"))
                 .isLessThan(1e-6);
         assertThat((String) row(sql, "TRAIN MODEL moving FOR 5 ITERATIONS").get("not_published_because"))
                 .contains("for version 30, which is more than publish_margin");
@@ -144,9 +138,8 @@ final class ChangingModelsTest {
                 .isNotNull()
                 .isEqualTo(before);
         sql.execute("ALTER MODEL moving PUBLISH");
-        assertThat(sql.rows("SELECT probabilities FROM TABLE(predict('moving', TABLE(SELECT 0.5 AS y)))"))
-                .isEqualTo(sql.rows(
-                        "SELECT probabilities FROM TABLE(predict('moving', TABLE(SELECT 0.5 AS y, NULL AS dock)))"));
+        assertThat(sql.rows("SELECT probabilities FROM TABLE(predict('moving', TABLE(SELECT 0.5 AS y, NULL AS dock)))"))
+                .hasSize(1);
         assertThatThrownBy(() -> sql.run("SELECT * FROM TABLE(predict('moving', TABLE(SELECT 1 AS dock)))"))
                 .hasMessageContaining("'y'");
         assertThat(row(sql, "ALTER MODEL moving REFIT TRANSFORM (*) AS SELECT x, fate FROM loads")
@@ -155,26 +148,39 @@ final class ChangingModelsTest {
     }
 
     @Test
-    void everyStatementThatLacksANewColumnIsWarned() throws SQLException {
+    void everyWayOfScoringRefusesAnInputThatLacksANewColumn() {
         train("seed = 1", "x");
         sql.execute(
                 "CREATE VIEW narrow AS SELECT prediction FROM TABLE(predict('moving', TABLE(SELECT x FROM loads)))");
-        refit("AS SELECT id, x, y, dock, fate FROM loads WHERE id < 600", true);
+        assertThat(row(sql, "ALTER MODEL moving REFIT AS SELECT id, x, y, dock, fate FROM loads WHERE id < 600")
+                        .toString())
+                .contains("An input to score now also needs: dock, y");
 
-        String warning = "Model 'moving' gets NULL for columns that its input lacks: ";
+        assertThatThrownBy(() -> sql.run("TABLE narrow")).hasMessageContaining("needs a column 'y'");
+        for (String function :
+                List.of("predict", "explain_prediction", "evaluate", "thresholds", "feature_importance", "drift")) {
+            assertThatThrownBy(
+                            () -> sql.run(
+                                    "SELECT * FROM TABLE(%s('moving', TABLE(SELECT x, y, dock AS dok, fate FROM loads)))"
+                                            .formatted(function)),
+                            function)
+                    .hasMessageContaining("needs a column 'dock'");
+        }
         try (Sql client = Sql.connectSharing(LocalCluster.shared().jdbcUrl(0), "client")) {
-            assertThat(warningsOf(client, "TABLE changing.narrow")).containsExactly(warning + "dock, y");
             // Repeated statements are answered without a query.
             for (int round = 0; round < 5; round++) {
-                String call = "SELECT predict('moving', ROW(0.5 AS x, 0.5 AS y, 1 AS %s))";
-                assertThat(warningsOf(client, call.formatted("dok"))).containsExactly(warning + "dock");
-                assertThat(warningsOf(client, call.formatted("dock"))).isEmpty();
+                String call = "SELECT predict('moving', ROW(0.5 AS x, 0.5 AS y, %s)).prediction";
+                assertThatThrownBy(() -> client.run(call.formatted("1 AS dok")))
+                        .hasMessageContaining("needs a column 'dock'");
+                assertThat(client.value(call.formatted("NULL AS dock"))).isNotNull();
             }
         }
         refit("TRANSFORM (id, x, y, dock, site + 1 AS plot, fate) AS SELECT * FROM loads WHERE id < 600", true);
-        assertThat(warningsOf(
-                        sql, "SELECT * FROM TABLE(evaluate('moving', TABLE(SELECT x, y, dock, fate FROM loads)))"))
-                .containsExactly(warning + "site");
+        assertThatThrownBy(() ->
+                        sql.run("SELECT * FROM TABLE(evaluate('moving', TABLE(SELECT x, y, dock, fate FROM loads)))"))
+                .hasMessageContaining("'site'");
+        sql.execute("ALTER MODEL moving RESTORE VERSION 30");
+        assertThat(sql.column("TABLE narrow")).hasSize(1500);
     }
 
     @Test
@@ -218,7 +224,8 @@ final class ChangingModelsTest {
         sql.run("TRAIN MODEL monthly TO VERSION 40");
         sql.execute("ALTER MODEL monthly SET TAG audit TO VERSION 40");
         sql.execute("ALTER MODEL monthly SET SCHEDULE '0 0 29 2 *' FOR 1 ITERATION");
-        String probes = "TABLE(SELECT * FROM (VALUES -0.5e0, 0.1e0) k(km), (VALUES 'swift', 'novice') c(carrier))";
+        String probes =
+                "TABLE(SELECT *, CAST(NULL AS boolean) AS storm, abs(km) AS detour FROM (VALUES -0.5e0, 0.1e0) k(km), (VALUES 'swift', 'novice') c(carrier))";
         String answer = "SELECT model_version, probabilities[2] AS risk FROM %s ORDER BY km, carrier";
         sql.execute(
                 "CREATE VIEW risks AS SELECT * FROM TABLE(predict(model => 'monthly', input => %s, tag => 'published'))"
@@ -267,18 +274,6 @@ final class ChangingModelsTest {
                         sql.doubleValue(
                                 "SELECT accuracy FROM TABLE(evaluate(model => 'monthly', input => TABLE(SELECT * FROM trips WHERE id > 25000), tag => 'published'))"))
                 .isGreaterThan(0.9);
-    }
-
-    private static List<String> warningsOf(Sql client, String query) throws SQLException {
-        try (Statement statement = client.connection().createStatement();
-                ResultSet rows = statement.executeQuery(query)) {
-            while (rows.next()) {
-                assertThat(rows.getObject(1)).isNotNull();
-            }
-            return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
-                    .map(SQLWarning::getMessage)
-                    .toList();
-        }
     }
 
     private static void change(int day) {

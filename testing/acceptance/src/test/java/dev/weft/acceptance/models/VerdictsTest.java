@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -30,6 +29,7 @@ final class VerdictsTest {
         sql = LocalCluster.shared().connectToNewSchema("verdicts");
         sql.execute(
                 "CREATE TABLE clean AS SELECT id, sin(id) AS x, sin(7919e0 * id) AS z, sin(id) + sin(7919e0 * id) > 0 AS y FROM UNNEST(sequence(1, 2000)) t(id)");
+        sql.execute("CREATE TABLE lookalike AS SELECT id, z AS x, y FROM clean");
     }
 
     @AfterAll
@@ -271,12 +271,11 @@ final class VerdictsTest {
         String refit = "ALTER MODEL judged REFIT AS SELECT id, x, 2 * x AS f, y FROM (%s)";
         sql.run(refit.formatted("TABLE nights"));
         assertThat(row(sql, refit.formatted("TABLE nights UNION ALL SELECT -id, z, y FROM clean")))
-                .containsEntry("changes", List.of("NULL where an input to score lacks it: f"))
+                .containsEntry("changes", List.of())
                 .containsEntry("published", true);
     }
 
     @Test
-    @KnownBug(value = "refit-overlooks-an-id-of-the-same-name-in-another-table", failsWith = "the changes of the refit")
     void anIdFromTheOtherSideOfAJoinSplitsAnew() {
         train("holdout = 0.3", "id, x, y");
         String refit =
@@ -285,6 +284,51 @@ final class VerdictsTest {
         assertThat(row(sql, refit.formatted("c")).toString())
                 .as("the changes of the refit")
                 .contains("split anew");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        n.x FROM nights n JOIN clean c ON c.id = n.id % 300 + 1     | c.x FROM nights n JOIN clean c ON c.id = n.id % 300 + 1       | f: starts afresh
+        n.x FROM nights n JOIN nights c ON c.id = n.id % 300 + 1    | c.x FROM nights n JOIN nights c ON c.id = n.id % 300 + 1      | f: starts afresh
+        c.x FROM nights n LEFT JOIN clean c ON c.id = n.id % 30 + 1 | c.x FROM nights n LEFT JOIN clean c ON c.id = n.id % 50 + 1   | f: starts afresh
+        c.x FROM nights n, clean c WHERE c.id = n.id % 30 + 1       | c.x FROM nights n, clean c WHERE c.id = n.id % 50 + 1         | f: starts afresh
+        n.x - c.x FROM nights n JOIN clean c ON c.id = n.id / 9 + 1 | c.x - n.x FROM nights n JOIN clean c ON c.id = n.id / 9 + 1   | f: starts afresh
+        (SELECT x FROM clean WHERE id = n.id / 9 + 1) FROM nights n | (SELECT x FROM clean WHERE id = n.id / 7 + 1) FROM nights n   | f: starts afresh
+        a FROM nights n, (VALUES (1, 5), (2, 9)) v(a, b)            | b FROM nights n, (VALUES (1, 5), (2, 9)) v(a, b)              | f: starts afresh
+        c.x FROM nights n JOIN clean c ON c.id = n.id / 9 + 1       | c.x FROM nights n JOIN lookalike c ON c.id = n.id / 9 + 1     | f: may be derived
+        n.x FROM nights n JOIN clean c ON c.id = n.id % 300 + 1     | c.x FROM nights n JOIN clean c ON c.id = n.id / 2 + 1500      | f: may be derived
+        n.x FROM nights n                                           | n.x FROM lookalike n                                          | f: may be derived""")
+    void aColumnOfTheSameNameFromElsewhereIsAChange(String was, String now, String change) {
+        train("holdout = 0.3", "id, x, y");
+        String refit = "ALTER MODEL judged REFIT AS SELECT * FROM (SELECT n.id, n.y, n.x, %s) t(id, y, x, f)";
+        assertPublished(refit.formatted(was), true);
+        Map<String, Object> outcome = row(sql, refit.formatted(now));
+        assertThat(outcome).containsEntry("published", false);
+        assertThat(outcome.toString()).contains(change);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "clean c JOIN nights n ON n.id / 9 + 1 = c.id",
+                "clean c, nights n WHERE n.id / 9 + 1 = c.id AND n.id > 700",
+                "nights n JOIN clean c ON c.id = n.id / 9 + 1 AND c.x > 0",
+                "nights n JOIN clean c ON c.id = n.id / 9 + 1 JOIN lookalike o ON o.id = c.id"
+            })
+    void aJoinThatIsWrittenOtherwiseChangesNothing(String tables) {
+        train("holdout = 0.3", "id, x, y");
+        String refit = "ALTER MODEL judged REFIT AS SELECT n.id, n.x, c.x AS f, n.y FROM ";
+        sql.run(refit + "nights n JOIN clean c ON c.id = n.id / 9 + 1");
+        assertThat(row(sql, refit + tables)).containsEntry("changes", List.of()).containsEntry("published", true);
+    }
+
+    @Test
+    void aLabelFromElsewhereIsListed() {
+        train("holdout = 0.3", "id, x, y");
+        String refit =
+                "ALTER MODEL judged REFIT AS SELECT n.id, n.x, %s.y FROM nights n JOIN clean c ON c.id = n.id / 9 + 1";
+        sql.run(refit.formatted("n"));
+        assertThat(row(sql, refit.formatted("c"))).containsEntry("changes", List.of("y: is derived in another way"));
     }
 
     @Test

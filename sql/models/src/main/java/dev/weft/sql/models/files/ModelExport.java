@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Exports one version as a file. The file's length is known at once, and the weights are read a band at a time as it is
@@ -124,15 +125,18 @@ final class ModelExport {
         return Body.of(pieces);
     }
 
-    Body onnx(Encoding encoding, boolean predictsLogits) {
+    Body onnx(Encoding encoding, UnaryOperator<String> inputNames, boolean predictsLogits) {
+        Map<String, String> metadata = metadata();
+        model.definition().transform().ifPresent(list -> metadata.put("weft.transform", list));
         return Onnx.of(
                 model,
                 version.number(),
                 encoding,
+                inputNames,
                 predictsLogits,
                 slot -> elements(parameterIn(slot)),
                 this::vectorsIn,
-                metadata());
+                metadata);
     }
 
     private Map<String, String> metadata() {

@@ -8,7 +8,10 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Heap;
 import dev.weft.executor.NodeMemory;
 import dev.weft.sql.models.input.UserErrors;
+import dev.weft.sql.models.scoring.EngineServices;
 import dev.weft.sql.spi.Extension;
+import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.spi.web.WebService.Body;
 import dev.weft.sql.tables.access.Access;
@@ -17,13 +20,16 @@ import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Feature;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
@@ -32,6 +38,10 @@ import jakarta.ws.rs.core.Response;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The cluster's half of {@code weft export} and {@code weft import}, version 1 of their protocol.
@@ -45,12 +55,15 @@ import java.util.Optional;
 public final class ModelFiles implements Extension, WebService {
     public static final String PATH = "/weft/models/v1";
 
+    private static final String DERIVED = "derived.";
+
     private final ClusterNode cluster;
     private final Store store;
     private final Feeds feeds;
     private final Scorers scorers;
     private final Access access;
     private final ImportMemory importMemory;
+    private final EngineServices engine;
 
     /** The heap of all exports. Each holds its part for as long as its client reads, and one that may need more runs alone. */
     private final NodeMemory exportMemory = new NodeMemory(Heap.BYTES / 4);
@@ -63,6 +76,17 @@ public final class ModelFiles implements Extension, WebService {
         this.scorers = scorers;
         this.access = access;
         this.importMemory = new ImportMemory(memory);
+        this.engine = new EngineServices(store);
+    }
+
+    @Override
+    public void gatewayStarted(InternalQueries queries) {
+        engine.connect(queries);
+    }
+
+    @Override
+    public void nodeStarted(RowExpressions expressions) {
+        engine.connect(expressions);
     }
 
     @Override
@@ -136,14 +160,34 @@ public final class ModelFiles implements Extension, WebService {
                 Loans.take(exportMemory, Math.min(export.heapBytes(onnx), exportMemory.budgetBytes()), "This export");
         held.register(loan::close);
         Optional<Encoding> encoding = seesSource ? Optional.of(model.encoding(store)) : Optional.empty();
+        TrainingRecipe recipe = Versions.recipeOf(permissions.snapshot(), current, version);
         return onnx
-                ? export.onnx(encoding.orElseThrow(), predictsLogits(model, version))
+                ? export.onnx(
+                        encoding.orElseThrow(),
+                        inputNames(recipe, encoding.orElseThrow()),
+                        predictsLogits(model, version))
                 : export.safetensors(
                         encoding,
                         Provenance.of(permissions.snapshot(), model),
-                        Versions.recipeOf(permissions.snapshot(), current, version)
-                                .source()
-                                .format());
+                        recipe.source().format());
+    }
+
+    /** An ONNX file does not compute the TRANSFORM, so what that derives must not go by the name of any column that it is given. */
+    private UnaryOperator<String> inputNames(TrainingRecipe recipe, Encoding encoding) {
+        List<String> features =
+                encoding.features().stream().map(Feature::column).toList();
+        Optional<RowExpressions.Projection> transform = engine.transformOf(recipe, features);
+        if (transform.isEmpty()) {
+            return UnaryOperator.identity();
+        }
+        Set<String> raw = new TreeSet<>(ColumnSpelling.ORDER);
+        engine.columnsOf(recipe).forEach(column -> raw.add(column.getName()));
+        return feature -> !raw.contains(feature) || transform.get().untouched().contains(feature)
+                ? feature
+                : Stream.iterate(DERIVED + feature, name -> DERIVED + name)
+                        .filter(name -> !raw.contains(name) && !features.contains(name))
+                        .findFirst()
+                        .orElseThrow();
     }
 
     private static long versionNumber(String text) {

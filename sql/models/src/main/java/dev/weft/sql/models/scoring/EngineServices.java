@@ -10,10 +10,12 @@ import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.ColumnSpelling;
+import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.TrainingRecipe;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.Type;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +64,18 @@ public final class EngineServices {
             columns.put(source, known);
         }
         return known;
+    }
+
+    /** Some columns of a recipe's TRANSFORM, if it has one, as they are computed from {@linkplain #columnsOf those of its query}. */
+    public Optional<RowExpressions.Projection> transformOf(TrainingRecipe recipe, List<String> wanted) {
+        ModelDefinition definition = recipe.model().definition();
+        return definition
+                .transform()
+                .map(list -> expressions.compile(
+                        list,
+                        wanted,
+                        columnsOf(recipe),
+                        SourceStatements.settings(definition.source(), Instant.now())));
     }
 
     /** Which of its author's settings each of those columns depends on, by its name in any case. */

@@ -13,7 +13,6 @@ import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.RepeatableHandle;
 import dev.weft.sql.spi.function.SettingsCheckingHandle;
 import dev.weft.sql.spi.function.TableFunction;
-import dev.weft.sql.spi.function.WarningHandle;
 import dev.weft.sql.spi.query.ClientSetting;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.access.TableGuard;
@@ -31,8 +30,6 @@ import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.trino.spi.Page;
-import io.trino.spi.TrinoWarning;
-import io.trino.spi.WarningCode;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTransactionHandle;
@@ -58,7 +55,6 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
     static final String INPUT = "INPUT";
     private static final String VERSION = "VERSION";
     private static final String TAG = "TAG";
-    private static final WarningCode LACKING_COLUMN = new WarningCode(0x0700_0000, "LACKING_COLUMN");
 
     /** Which part of the work a handle stands for, in a function that sums its input up: see {@link TwoStepHandle}. */
     public enum Step {
@@ -67,7 +63,7 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         FINAL
     }
 
-    interface ScoringHandle extends SettingsCheckingHandle, RepeatableHandle, WarningHandle {
+    interface ScoringHandle extends SettingsCheckingHandle, RepeatableHandle {
         /** The model and its version, as JSON. */
         String subject();
 
@@ -76,18 +72,6 @@ abstract class ScoringFunction<H extends ScoringFunction.ScoringHandle> extends 
         @Override
         default Optional<String> ownExpressions() {
             return Json.read(subject(), Subject.class).model().definition().transform();
-        }
-
-        @Override
-        default Optional<TrinoWarning> warning() {
-            if (input().lacking().isEmpty()) {
-                return Optional.empty();
-            }
-            String model = Json.read(subject(), Subject.class).model().name();
-            return Optional.of(new TrinoWarning(
-                    LACKING_COLUMN,
-                    "Model '%s' gets NULL for columns that its input lacks: %s"
-                            .formatted(model, String.join(", ", input().lacking()))));
         }
 
         @Override

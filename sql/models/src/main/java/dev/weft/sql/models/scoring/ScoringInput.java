@@ -27,7 +27,6 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * How a scoring function gets a model's columns from its input. It travels in the function's handle.
@@ -35,8 +34,7 @@ import java.util.stream.Stream;
  * @param read the columns that it takes from the input
  * @param derived the model's columns. Unless the model has a {@code TRANSFORM}, they are those that are read, converted
  * @param conversion the select list that gives the columns that are read the types that training had; empty if none is needed
- * @param converted the names of that list's columns. It has a NULL for each optional column that the input lacks
- * @param lacking those of the optional columns that the function would read, if the input had them
+ * @param converted the names of that list's columns
  * @param startMillis of the statement
  * @param beforeFormat4 whether the version was trained while its {@code TRANSFORM} {@linkplain RowExpressions#asBeforeFormat4 treated times otherwise}
  */
@@ -45,7 +43,6 @@ public record ScoringInput(
         InputColumns derived,
         String conversion,
         List<String> converted,
-        List<String> lacking,
         long startMillis,
         boolean beforeFormat4,
         AuthorsSettings authors) {
@@ -69,18 +66,10 @@ public record ScoringInput(
                         (field, position) ->
                                 new ColumnMetadata(field.getName().orElse("_col" + position), field.getType()))
                 .toList();
-        Map<String, String> lacking = new TreeMap<>(ColumnSpelling.ORDER);
-        lacking.putAll(model.inputs().optionalColumns());
-        all.forEach(column -> lacking.remove(column.getName()));
-        List<ColumnMetadata> absent = lacking.entrySet().stream()
-                .map(column -> new ColumnMetadata(column.getKey(), engine.type(column.getValue())))
-                .toList();
         if (model.definition().transform().isEmpty()) {
-            List<String> present =
-                    names.stream().filter(name -> !lacking.containsKey(name)).toList();
-            InputColumns columns = InputColumns.select(argument, present);
+            InputColumns columns = InputColumns.select(argument, names);
             requireNoOtherUnnamed(argument, columns);
-            return converted(columns, absent, names, FittedTypes.of(encoding), engine, start, authors.apply(present));
+            return converted(columns, FittedTypes.of(encoding), engine, start, authors.apply(names));
         }
         Map<String, Type> trainedTypes = new TreeMap<>(ColumnSpelling.ORDER);
         TrainingRecipe training = recipe.get();
@@ -91,7 +80,7 @@ public record ScoringInput(
                         new InputConversion(column, trainedTypes.getOrDefault(column.getName(), column.getType())))
                 .toList();
         try {
-            return transformed(conversions, absent, model, names, engine.expressions(), start, beforeFormat4, authors);
+            return transformed(conversions, model, names, engine.expressions(), start, beforeFormat4, authors);
         } catch (TrinoException e) {
             throw new TrinoException(
                     e::getErrorCode,
@@ -104,8 +93,6 @@ public record ScoringInput(
     /** Converts those columns whose values would otherwise mean something else than they did in training. */
     private static ScoringInput converted(
             InputColumns read,
-            List<ColumnMetadata> absent,
-            List<String> names,
             Map<String, String> fitted,
             EngineServices engine,
             Instant start,
@@ -124,33 +111,17 @@ public record ScoringInput(
                 })
                 .toList();
         List<Type> types = conversions.stream().map(InputConversion::trained).toList();
-        if (absent.isEmpty() && types.equals(read.types())) {
-            return new ScoringInput(read, read, "", List.of(), List.of(), start.toEpochMilli(), false, authors);
+        if (types.equals(read.types())) {
+            return new ScoringInput(read, read, "", List.of(), start.toEpochMilli(), false, authors);
         }
-        Map<String, Type> typeOf = new TreeMap<>(ColumnSpelling.ORDER);
-        Streams.forEachPair(read.names().stream(), types.stream(), typeOf::put);
-        absent.forEach(column -> typeOf.put(column.getName(), column.getType()));
         var derived = new InputColumns(
-                names,
-                names.stream().map(typeOf::get).toList(),
-                IntStream.range(0, names.size()).boxed().toList());
-        List<String> lacking = absent.stream()
-                .map(ColumnMetadata::getName)
-                .filter(name -> names.stream().anyMatch(ColumnSpelling.matching(name)))
-                .toList();
+                read.names(), types, IntStream.range(0, types.size()).boxed().toList());
         return new ScoringInput(
-                read, derived, selectList(conversions, absent), names, lacking, start.toEpochMilli(), false, authors);
+                read, derived, selectList(conversions), read.names(), start.toEpochMilli(), false, authors);
     }
 
-    private static String selectList(List<InputConversion> read, List<ColumnMetadata> absent) {
-        return Stream.concat(
-                        read.stream().map(InputConversion::selectItem),
-                        absent.stream()
-                                .map(column -> "CAST(NULL AS %s) AS %s"
-                                        .formatted(
-                                                column.getType().getDisplayName(),
-                                                SourceStatements.quoted(column.getName()))))
-                .collect(Collectors.joining(", "));
+    private static String selectList(List<InputConversion> read) {
+        return read.stream().map(InputConversion::selectItem).collect(Collectors.joining(", "));
     }
 
     /** A column without a name is found by its position, which is safe only while the input has no others of that kind. */
@@ -169,7 +140,6 @@ public record ScoringInput(
 
     private static ScoringInput transformed(
             List<InputConversion> all,
-            List<ColumnMetadata> absent,
             Model model,
             List<String> names,
             RowExpressions expressions,
@@ -180,16 +150,11 @@ public record ScoringInput(
                 .compile(
                         model.definition().transform().orElseThrow(),
                         names,
-                        Stream.concat(
-                                        all.stream()
-                                                .map(column -> new ColumnMetadata(
-                                                        column.given().getName(), column.trained())),
-                                        absent.stream())
+                        all.stream()
+                                .map(column -> new ColumnMetadata(column.given().getName(), column.trained()))
                                 .toList(),
                         SourceStatements.settings(model.definition().source(), start));
-        List<Integer> given = projection.columnsRead().stream()
-                .filter(position -> position < all.size())
-                .toList();
+        List<Integer> given = projection.columnsRead();
         // A table function has to read some column, even if all its expressions are constant.
         List<Integer> positions = given.isEmpty() ? List.of(0) : given;
         List<InputConversion> read = positions.stream().map(all::get).toList();
@@ -204,13 +169,8 @@ public record ScoringInput(
                         names,
                         projection.types(),
                         IntStream.range(0, names.size()).boxed().toList()),
-                selectList(read, absent),
-                Stream.concat(namesRead.stream(), absent.stream().map(ColumnMetadata::getName))
-                        .toList(),
-                projection.columnsRead().stream()
-                        .filter(position -> position >= all.size())
-                        .map(position -> absent.get(position - all.size()).getName())
-                        .toList(),
+                selectList(read),
+                namesRead,
                 start.toEpochMilli(),
                 beforeFormat4,
                 authors.apply(namesRead));

@@ -51,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -126,6 +127,7 @@ record ChangingStatements(
                     doubtful,
                     seen.options().network().isPresent());
             List<String> changes = new ArrayList<>(inWords(merged.changes()));
+            changes.addAll(unlisted(old, merged, ofQuery));
             Encoding encoding = trained
                     ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), doubtful, frozen, changes::add)
                     : fitted.encoding()
@@ -151,8 +153,8 @@ record ChangingStatements(
             planner.checkTrainable(next, 0);
             FrozenQuery source = sources.feeds().lasting(frozen, query, change.lease());
             var recipe = new TrainingRecipe(0, next, source);
-            Model.Inputs inputs =
-                    sources.inputsAfter(change.snapshot(), seen, recipe).refittedFrom(seen.inputs());
+            noteNeeded(change.snapshot(), seen, recipe, changes);
+            Model.Inputs inputs = next.inputs().refittedFrom(seen.inputs());
             boolean readsOtherwise = rederived
                     .filter(columns -> readsSameLabelsOtherwise(old, encoding, columns))
                     .isPresent();
@@ -167,7 +169,6 @@ record ChangingStatements(
                                     && new Derivations(sources.engine().queries(), judged.source())
                                             .haveSameRows(judged.model().definition(), next.definition()),
                             rider),
-                    inputs,
                     changes);
         }
     }
@@ -179,6 +180,17 @@ record ChangingStatements(
                 .source();
         return new QueryComparison(sources.engine().queries(), snapshot, Instant.ofEpochMilli(frozen.timeMillis()))
                 .between(model.definition(), next, trainedOn, old.columns());
+    }
+
+    /** Names the columns whose weights stay, or which have none, although the query gives them other values, or may. */
+    private static List<String> unlisted(Encoding old, Refit merged, QueryComparison.Outcome outcome) {
+        Map<String, String> notes = new TreeMap<>(ColumnSpelling.ORDER);
+        outcome.otherwise().forEach(column -> notes.put(column, "is derived in another way"));
+        outcome.doubtful().forEach(column -> notes.put(column, "may be derived in another way, or from elsewhere"));
+        return old.columns().stream()
+                .filter(column -> notes.containsKey(column) && !merged.changes().containsKey(column))
+                .map(column -> column + ": " + notes.get(column))
+                .toList();
     }
 
     /** Whether rows that were drawn for the old encoding would mislead the next one, although their labels still hold. */
@@ -297,13 +309,17 @@ record ChangingStatements(
                                     recipe.model().options(),
                                     store,
                                     change.lease()));
-            Model.Inputs inputs = sources.inputsAfter(snapshot, seen, recipe.withModel(defined));
+            List<String> changes = new ArrayList<>(inWords(KeptLabel.changes(old.target(), aligned.target())));
+            noteNeeded(snapshot, seen, recipe, changes);
             var rider = fedBy(seen, Provenance.of(snapshot, candidate).readings());
-            return result(
-                    seen,
-                    change.promote(goingOn, version, inputs, rider),
-                    inputs,
-                    inWords(KeptLabel.changes(old.target(), aligned.target())));
+            return result(seen, change.promote(goingOn, version, defined.inputs(), rider), changes);
+        }
+    }
+
+    private void noteNeeded(Snapshot snapshot, Model model, TrainingRecipe next, List<String> changes) {
+        Set<String> needed = sources.newlyNeeded(snapshot, model, next);
+        if (!needed.isEmpty()) {
+            changes.add("An input to score now also needs: " + String.join(", ", needed));
         }
     }
 
@@ -318,13 +334,8 @@ record ChangingStatements(
                 .toList();
     }
 
-    private static List<List<Object>> result(
-            Model model, Redefinition.Outcome outcome, Model.Inputs inputs, List<String> changes) {
+    private static List<List<Object>> result(Model model, Redefinition.Outcome outcome, List<String> changes) {
         List<String> all = new ArrayList<>(changes);
-        if (!inputs.optionalColumns().isEmpty()) {
-            all.add("NULL where an input to score lacks it: "
-                    + String.join(", ", inputs.optionalColumns().keySet()));
-        }
         if (!outcome.published()) {
             all.add("Not published, since it may not predict as the published version does; train it, or PUBLISH it");
         }

@@ -223,17 +223,15 @@ final class DefiningStatements {
             case ModelStatement.RestoreVersion restore -> {
                 Snapshot seen = context.scope().snapshot();
                 versions.restore(
-                        model,
-                        restore.version(),
-                        (recipe, lease) -> suitedToClients(recipe, model.get(seen), seen, lease));
+                        model, restore.version(), (recipe, lease) -> suitedToClients(recipe, model.get(seen), lease));
             }
         }
         return List.of();
     }
 
-    /** The recipe of a version to restore, which keeps the places of all classes, and needs no column that clients have ceased to pass. */
-    private TrainingRecipe suitedToClients(TrainingRecipe recipe, Model current, Snapshot seen, Lease lease) {
-        Model.Inputs inputs = sources.inputsAfter(seen, current, recipe);
+    /** The recipe of a version to restore, which keeps the places of all classes. */
+    private TrainingRecipe suitedToClients(TrainingRecipe recipe, Model current, Lease lease) {
+        Model.Inputs inputs = recipe.model().inputs();
         if (!inputs.encoding().equals(current.inputs().encoding())) {
             Encoding own = recipe.model().encoding(store);
             Encoding latest = readableEncodingOf(current).orElse(own);

@@ -113,7 +113,11 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
 
     /** The hash of a row is a weighted sum of its fields' hashes. Unless it is hashed again, values could change rows unseen. */
     static String checksumOfRows(String fields) {
-        return "to_hex(checksum(\"$operator$xx_hash_64\"(ROW(%s))))".formatted(fields);
+        return "to_hex(checksum(%s))".formatted(hashOfRow(fields));
+    }
+
+    static String hashOfRow(String fields) {
+        return "\"$operator$xx_hash_64\"(ROW(%s))".formatted(fields);
     }
 
     static String select(String list, String query) {

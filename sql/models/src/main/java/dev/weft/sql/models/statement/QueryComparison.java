@@ -1,5 +1,8 @@
 package dev.weft.sql.models.statement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.SourceFailures;
 import dev.weft.sql.models.input.SourceStatements;
@@ -28,23 +31,31 @@ import java.util.stream.Stream;
 
 /**
  * Finds the columns that a model's new query derives otherwise than its old one. Rows alone cannot tell that from another filter, so
- * it goes by the columns' formulas. Where those differ, equal values can still clear a column.
+ * it goes by the columns' formulas and origins. Where those differ, equal values can still clear a column.
  *
  * @param snapshot at which the new query was frozen, and which the caller keeps pinned
  * @param time at which both queries run
  */
 record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time) {
     private static final int COLUMNS_THAT_TELL_ROWS_APART = 8;
+    private static final int SAMPLED_ROWS = 4096;
+    private static final int COMMON_ROWS_MIN = 32;
 
     /**
      * @param otherwise the columns that get other values from the same tables
-     * @param doubtful those that may, since they have other formulas over other tables, or cannot be compared
+     * @param doubtful those that may, since they come from other tables or among other rows, or cannot be compared
      */
     record Outcome(List<String> otherwise, List<String> doubtful) {
         static final Outcome ALIKE = new Outcome(List.of(), List.of());
+
+        Outcome and(Outcome other) {
+            return new Outcome(
+                    Stream.concat(otherwise.stream(), other.otherwise.stream()).toList(),
+                    Stream.concat(doubtful.stream(), other.doubtful.stream()).toList());
+        }
     }
 
-    private record Column(String type, Set<String> formulas) {}
+    private record Column(String type, Set<String> formulas, Set<String> origins) {}
 
     /** @param statement puts SQL at the tables and in the settings of this query */
     private record Side(
@@ -57,8 +68,19 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
         }
     }
 
+    /** @param rest columns that are alike in both. Values that have only changed places are other values too, so they are hashed with these */
+    private record Values(Side before, Side after, List<String> rest) {
+        String withRest(List<String> columns) {
+            return Stream.concat(columns.stream(), rest.stream())
+                    .map(name -> "TRY_CAST(%s AS %s)"
+                            .formatted(
+                                    SourceStatements.quoted(name), commonType(before.typeOf(name), after.typeOf(name))))
+                    .collect(Collectors.joining(", "));
+        }
+    }
+
     /**
-     * It takes a scan of each query, if any formula differs.
+     * It takes a scan of each query, if any formula differs, and up to three if any origin does.
      *
      * @param trainedOn stands in for the old query's tables, if that no longer runs on today's
      * @param columns all that the model reads of the old query
@@ -76,22 +98,98 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
         Optional<String> id = next.options().encoding().id().map(QueryComparison::lowered);
         List<String> alike = new ArrayList<>();
         List<String> suspects = new ArrayList<>();
+        List<String> moved = new ArrayList<>();
         before.get().columns.forEach((name, was) -> {
             Column now = after.columns.get(name);
             boolean isRead = columns.stream().map(QueryComparison::lowered).anyMatch(name::equals);
             if (isRead && now != null && (FittedTypes.readsAs(now.type, was.type) || id.equals(Optional.of(name)))) {
-                boolean same = now.formulas.containsAll(was.formulas) || was.formulas.containsAll(now.formulas);
-                (same ? alike : suspects).add(name);
+                (!areAlike(now.formulas, was.formulas) ? suspects : areAlike(now.origins, was.origins) ? alike : moved)
+                        .add(name);
             }
         });
+        var values = new Values(
+                before.get(),
+                after,
+                alike.stream().limit(COLUMNS_THAT_TELL_ROWS_APART).toList());
+        return ofFormulas(values, suspects, moved, today.isPresent()).and(ofOrigins(values, moved, today.isPresent()));
+    }
+
+    /** A further branch of a union only adds digests. */
+    private static boolean areAlike(Set<String> ours, Set<String> theirs) {
+        return ours.containsAll(theirs) || theirs.containsAll(ours);
+    }
+
+    private Outcome ofFormulas(Values values, List<String> suspects, List<String> moved, boolean atOneTime) {
         if (suspects.isEmpty()) {
             return Outcome.ALIKE;
         }
-        Optional<List<String>> differing =
-                SourceFailures.unlessUnreadable(queries, () -> differing(before.get(), after, alike, suspects));
-        return differing.isPresent() && today.isPresent() && shareATable(before.get(), after)
+        Values known = values.rest.isEmpty()
+                ? new Values(
+                        values.before,
+                        values.after,
+                        moved.stream().limit(COLUMNS_THAT_TELL_ROWS_APART).toList())
+                : values;
+        Optional<List<String>> differing = SourceFailures.unlessUnreadable(queries, () -> differing(known, suspects));
+        return differing.isPresent() && atOneTime && shareATable(values.before, values.after)
                 ? new Outcome(differing.get(), List.of())
                 : new Outcome(List.of(), differing.orElse(suspects));
+    }
+
+    /**
+     * Judges the columns that have their old formulas, but over other tables or another join. A copy of a table, or a join that is only
+     * written otherwise, gives rows that the old query has too. Other values in the same rows of the same tables are another column.
+     */
+    private Outcome ofOrigins(Values values, List<String> moved, boolean atOneTime) {
+        if (moved.isEmpty()) {
+            return Outcome.ALIKE;
+        }
+        return SourceFailures.unlessUnreadable(queries, () -> {
+                    if (oneHasTheOthersRows(values, moved)) {
+                        return Outcome.ALIKE;
+                    }
+                    if (values.rest.isEmpty()
+                            || !differing(values, values.rest.subList(0, 1)).isEmpty()) {
+                        return new Outcome(List.of(), moved);
+                    }
+                    List<String> differing = differing(values, moved);
+                    return atOneTime
+                                    && Set.copyOf(values.before.description.tables())
+                                            .equals(Set.copyOf(values.after.description.tables()))
+                            ? new Outcome(differing, List.of())
+                            : new Outcome(List.of(), differing);
+                })
+                .orElse(new Outcome(List.of(), moved));
+    }
+
+    /** Whether the queries have the same rows, or by a sample of the lowest hashes, one has all of the other's. */
+    private boolean oneHasTheOthersRows(Values values, List<String> columns) {
+        String row = values.withRest(columns);
+        List<String> summary = List.of(
+                Derivations.checksumOfRows(row),
+                "min(from_big_endian_64(xxhash64(to_big_endian_64(%s))), %d)"
+                        .formatted(Derivations.hashOfRow(row), SAMPLED_ROWS));
+        List<Object> were = row(values.before, summary);
+        List<Object> are = row(values.after, summary);
+        if (!(were.getLast() instanceof List<?> earlier && are.getLast() instanceof List<?> later)) {
+            return false;
+        }
+        long end = Math.min(endOf(earlier), endOf(later));
+        Multiset<?> ours = below(end, earlier);
+        Multiset<?> theirs = below(end, later);
+        return were.getFirst().equals(are.getFirst())
+                || (Math.min(ours.elementSet().size(), theirs.elementSet().size()) >= COMMON_ROWS_MIN
+                        && (Multisets.containsOccurrences(ours, theirs)
+                                || Multisets.containsOccurrences(theirs, ours)));
+    }
+
+    /** A sample has all of its query's rows whose hashes are lower than this. */
+    private static long endOf(List<?> sample) {
+        return sample.size() < SAMPLED_ROWS ? Long.MAX_VALUE : (Long) sample.getLast();
+    }
+
+    private static Multiset<?> below(long end, List<?> sample) {
+        return HashMultiset.create(
+                sample.stream().filter(hash -> (Long) hash < end).toList());
     }
 
     private static String lowered(String name) {
@@ -117,30 +215,23 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     private Side side(SourceQuery query, Function<String, InternalQuery> statement) {
         InternalQueries.Description description = queries.describe(statement.apply(query.sql()));
         List<Set<String>> formulas = queries.formulas(statement.apply(query.sql()));
+        List<Set<String>> origins = queries.formulasWithOrigins(statement.apply(query.sql()));
         Map<String, Column> columns = new LinkedHashMap<>();
         for (int position = 0; position < description.columns().size(); position++) {
             ColumnMetadata column = description.columns().get(position);
-            columns.put(column.getName(), new Column(column.getType().getDisplayName(), formulas.get(position)));
+            columns.put(
+                    column.getName(),
+                    new Column(column.getType().getDisplayName(), formulas.get(position), origins.get(position)));
         }
         return new Side(statement, query.sql(), description, columns);
     }
 
-    private List<String> differing(Side before, Side after, List<String> alike, List<String> suspects) {
-        InnerReads.noteForCommand(before.description.uses().stream()
-                .map(use -> use.name().toString())
-                .toList());
-        Function<String, String> value = name -> "TRY_CAST(%s AS %s)"
-                .formatted(SourceStatements.quoted(name), commonType(before.typeOf(name), after.typeOf(name)));
-        // Values that have only changed places are other values too, so each is summed with the rest of its row.
-        String rest = Stream.concat(
-                        Stream.of("0"),
-                        alike.stream().limit(COLUMNS_THAT_TELL_ROWS_APART).map(value))
-                .collect(Collectors.joining(", "));
+    private List<String> differing(Values values, List<String> suspects) {
         List<String> sums = suspects.stream()
-                .map(name -> Derivations.checksumOfRows(value.apply(name) + ", " + rest))
+                .map(name -> Derivations.checksumOfRows(values.withRest(List.of(name))))
                 .toList();
-        List<Object> were = row(before, sums);
-        List<Object> are = row(after, sums);
+        List<Object> were = row(values.before, sums);
+        List<Object> are = row(values.after, sums);
         return IntStream.range(0, suspects.size())
                 .filter(at -> were.get(at) == null || !were.get(at).equals(are.get(at)))
                 .mapToObj(suspects::get)
@@ -156,6 +247,9 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     }
 
     private List<Object> row(Side side, List<String> sums) {
+        InnerReads.noteForCommand(side.description.uses().stream()
+                .map(use -> use.name().toString())
+                .toList());
         return queries.rows(side.statement.apply(Derivations.select(String.join(", ", sums), side.sql)))
                 .getFirst();
     }

@@ -1,6 +1,8 @@
 package dev.weft.sql.models.statement;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.scoring.EngineServices;
@@ -9,7 +11,6 @@ import dev.weft.store.Store;
 import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
-import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
@@ -22,17 +23,13 @@ import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What the statements that define a model need to know of its query. */
 record Sources(Store store, Feeds feeds, EngineServices engine) {
@@ -40,28 +37,13 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
         this(store, feeds, new EngineServices(store));
     }
 
-    /**
-     * The inputs of a recipe that is to define a model's next version. A column is optional in them unless the clients of both the
-     * latest and the published version have to pass it. If that leaves none, no such client could get a useful answer, and all are needed.
-     */
-    Model.Inputs inputsAfter(Snapshot snapshot, Model model, TrainingRecipe next) {
-        Model.Inputs inputs = next.model().inputs();
-        List<TrainingRecipe> inUse = Stream.concat(
-                        Versions.latest(snapshot, model).stream(), Versions.published(snapshot, model).stream())
+    /** The columns that scoring by a recipe takes from its input, and that the model's clients need not pass so far. */
+    Set<String> newlyNeeded(Snapshot snapshot, Model model, TrainingRecipe next) {
+        return Versions.published(snapshot, model)
+                .or(() -> Versions.latest(snapshot, model))
                 .map(version -> Versions.recipeOf(snapshot, model, version))
-                .filter(recipe -> !recipe.model().inputs().equals(inputs))
-                .toList();
-        if (inUse.isEmpty()) {
-            return inputs;
-        }
-        Map<String, String> read = columnsReadBy(next);
-        Map<String, String> optional = new HashMap<>(inputs.optionalColumns());
-        for (TrainingRecipe recipe : inUse) {
-            Map<String, String> passed = columnsReadBy(recipe);
-            recipe.model().inputs().optionalColumns().keySet().forEach(passed::remove);
-            optional.putAll(Maps.filterKeys(read, name -> !passed.containsKey(name)));
-        }
-        return inputs.withOptionalColumns(optional.size() < read.size() ? optional : Map.of());
+                .<Set<String>>map(inUse -> Sets.difference(columnsReadBy(next), columnsReadBy(inUse)))
+                .orElse(Set.of());
     }
 
     /** A new model's inputs, with the share of NULL labels that a job on the same rows would find. */
@@ -97,30 +79,18 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
                 .getFirst();
     }
 
-    /** The SQL type of each column that scoring takes from its input. */
-    private Map<String, String> columnsReadBy(TrainingRecipe recipe) {
-        Encoding encoding = recipe.model().encoding(store);
-        ModelDefinition definition = recipe.model().definition();
-        List<String> features =
-                encoding.features().stream().map(Feature::column).toList();
-        Map<String, String> read = new TreeMap<>(ColumnSpelling.ORDER);
-        if (definition.transform().isEmpty()) {
-            Map<String, String> types = FittedTypes.of(encoding);
-            features.forEach(name -> read.put(name, types.getOrDefault(name, "unknown")));
-        } else {
-            List<ColumnMetadata> all = engine.columnsOf(recipe);
-            engine.expressions()
-                    .compile(
-                            definition.transform().get(),
-                            features,
-                            all,
-                            SourceStatements.settings(definition.source(), Instant.now()))
-                    .columnsRead()
-                    .forEach(position -> read.put(
-                            all.get(position).getName(),
-                            all.get(position).getType().getDisplayName()));
-        }
-        return read;
+    private Set<String> columnsReadBy(TrainingRecipe recipe) {
+        List<String> features = recipe.model().encoding(store).features().stream()
+                .map(Feature::column)
+                .toList();
+        return ImmutableSortedSet.copyOf(
+                ColumnSpelling.ORDER,
+                engine.transformOf(recipe, features)
+                        .map(transform -> Lists.transform(
+                                transform.columnsRead(),
+                                position ->
+                                        engine.columnsOf(recipe).get(position).getName()))
+                        .orElse(features));
     }
 
     /** The query is checked by itself first, so that a mistake in it is not blamed on the options that wrap it. */

@@ -25,6 +25,9 @@ public interface InternalQueries {
      */
     List<Set<String>> formulas(InternalQuery query);
 
+    /** Does as {@link #formulas} does, but a digest also depends on each stored column's table, and on how that is joined. */
+    List<Set<String>> formulasWithOrigins(InternalQuery query);
+
     /** The positions of the columns that are computed by a cast whose result format 4 has changed. It does not run the query. */
     List<Integer> withChangedCasts(InternalQuery query);
 

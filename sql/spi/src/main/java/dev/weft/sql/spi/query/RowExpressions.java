@@ -22,9 +22,14 @@ public interface RowExpressions {
     /**
      * @param types of the wanted columns
      * @param columnsRead the positions in the input of the columns that they use, in ascending order
+     * @param untouched those of the wanted columns that are just the input's columns of the same names
      * @param withChangedCasts those of the wanted columns that have a cast whose result format 4 has changed
      * @param function from a page of all of the input's columns to one of the wanted columns, for one thread
      */
     record Projection(
-            List<Type> types, List<Integer> columnsRead, List<String> withChangedCasts, UnaryOperator<Page> function) {}
+            List<Type> types,
+            List<Integer> columnsRead,
+            List<String> untouched,
+            List<String> withChangedCasts,
+            UnaryOperator<Page> function) {}
 }

@@ -49,6 +49,7 @@ import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.ExpressionRewriter;
 import io.trino.sql.ir.ExpressionTreeRewriter;
 import io.trino.sql.ir.IrUtils;
+import io.trino.sql.ir.Reference;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.BuiltinFunctionCallBuilder;
 import io.trino.sql.planner.LogicalPlanner;
@@ -135,6 +136,14 @@ public final class CompiledExpressions implements RowExpressions {
                         .filter(layout::containsKey)
                         .map(layout::get)
                         .sorted()
+                        .toList(),
+                IntStream.range(0, wanted.size())
+                        .filter(column -> expressions.get(column) instanceof Reference reference
+                                && ColumnSpelling.same(
+                                        wanted.get(column),
+                                        input.get(symbols.indexOf(Symbol.from(reference)))
+                                                .getName()))
+                        .mapToObj(wanted::get)
                         .toList(),
                 IntStream.range(0, wanted.size())
                         .filter(column -> hasChangedCast(expressions.get(column)))

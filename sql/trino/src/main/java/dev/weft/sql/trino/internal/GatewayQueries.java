@@ -181,17 +181,29 @@ public final class GatewayQueries implements InternalQueries {
                 .toList();
     }
 
-    private List<Set<String>> formulas(InternalQuery query, Predicate<io.trino.sql.ir.Expression> isMarked) {
+    @Override
+    public List<Set<String>> formulasWithOrigins(InternalQuery query) {
         Metadata metadata = trino.getInstance(Metadata.class);
-        var coercion = new TypeCoercion(trino.getInstance(PlannerContext.class).getTypeManager()::getType);
         return inSession(
                 query,
-                (session, parsed) -> new FormulasOfColumns(
-                                (table, column) -> metadata.getColumnMetadata(session, table, column)
-                                        .getName(),
-                                coercion,
-                                isMarked)
-                        .of(unoptimizedPlan(session, parsed)));
+                (session, parsed) -> formulasIn(session, _ -> false)
+                        .withOrigins(
+                                unoptimizedPlan(session, parsed),
+                                table -> metadata.getTableName(session, table).toString()));
+    }
+
+    private List<Set<String>> formulas(InternalQuery query, Predicate<io.trino.sql.ir.Expression> isMarked) {
+        return inSession(
+                query, (session, parsed) -> formulasIn(session, isMarked).of(unoptimizedPlan(session, parsed)));
+    }
+
+    private FormulasOfColumns formulasIn(Session session, Predicate<io.trino.sql.ir.Expression> isMarked) {
+        Metadata metadata = trino.getInstance(Metadata.class);
+        return new FormulasOfColumns(
+                (table, column) ->
+                        metadata.getColumnMetadata(session, table, column).getName(),
+                new TypeCoercion(trino.getInstance(PlannerContext.class).getTypeManager()::getType),
+                isMarked);
     }
 
     private PlanNode unoptimizedPlan(Session session, Query query) {

@@ -38,18 +38,21 @@ import io.trino.sql.planner.plan.WindowNode;
 import io.trino.type.TypeCoercion;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Follows each column of a plan that has not been optimized back to the names of the stored columns that it is computed from. Which
- * tables those are in, and which of their rows are chosen or paired, is no part of a formula.
+ * tables those are in, and which of their rows are chosen or paired, is no part of a formula, but of its {@linkplain #withOrigins origins}.
  */
 public final class FormulasOfColumns {
     private static final String GENERATED = "generated";
@@ -65,6 +68,7 @@ public final class FormulasOfColumns {
     private final TypeCoercion coercion;
     private final Predicate<Expression> isMarked;
     private final Set<Set<Expression>> joinKeys = new HashSet<>();
+    private final Map<Symbol, String> origins = new HashMap<>();
 
     /** @param isMarked gives the operations that it picks another digest, and so all columns that are computed from them */
     public FormulasOfColumns(
@@ -82,12 +86,36 @@ public final class FormulasOfColumns {
         return plan.getOutputSymbols().stream().map(this::of).toList();
     }
 
+    /** Does as {@link #of} does, but tells columns of one name apart by their tables and by how those are joined, and made-up ones by their positions. */
+    public List<Set<String>> withOrigins(PlanNode plan, Function<TableHandle, String> tableNames) {
+        follow(plan);
+        JoinConditions.of(plan).forEach((source, conditions) -> {
+            List<String> joinedBy = sorted(conditions.stream()
+                    .flatMap(condition -> of(condition, 0).stream())
+                    .toList());
+            List<Symbol> columns = JoinConditions.madeBy(source);
+            for (int position = 0; position < columns.size(); position++) {
+                origins.put(
+                        columns.get(position),
+                        digest(
+                                source instanceof TableScanNode scan ? tableNames.apply(scan.getTable()) : position,
+                                joinedBy));
+            }
+        });
+        formulas.clear();
+        return of(plan);
+    }
+
     private void follow(PlanNode node) {
         node.getSources().forEach(this::follow);
         switch (node) {
             case TableScanNode scan ->
                 scan.getAssignments()
-                        .forEach((column, stored) -> note(column, "stored", names.apply(scan.getTable(), stored)));
+                        .forEach((column, stored) -> note(
+                                column,
+                                "stored",
+                                names.apply(scan.getTable(), stored),
+                                origins.getOrDefault(column, "")));
             case ProjectNode project ->
                 project.getAssignments().forEach((column, value) -> formulas.putAll(column, of(value, 0)));
             case SetOperationNode operation -> operation.getSymbolMapping().forEach(this::noteCopy);
@@ -148,7 +176,9 @@ public final class FormulasOfColumns {
 
     /** Other values that a query makes up, as a table function does, count as other rows. */
     private Set<String> of(Symbol column) {
-        return formulas.containsKey(column) ? Set.copyOf(formulas.get(column)) : Set.of(GENERATED);
+        return formulas.containsKey(column)
+                ? Set.copyOf(formulas.get(column))
+                : Set.of(origins.getOrDefault(column, GENERATED));
     }
 
     /** @param depth how many lambdas enclose it, which tells their arguments apart whatever they are called */

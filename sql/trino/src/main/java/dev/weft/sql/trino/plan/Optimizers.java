@@ -74,7 +74,6 @@ public final class Optimizers implements PlanOptimizersFactory {
                     bypass.get().drafted(context.session(), plan);
                     return plan;
                 },
-                new FunctionWarnings(),
                 workerWait,
                 oneResult,
                 new WhenRepeatable(new NumberLaterSymbolsApart()),

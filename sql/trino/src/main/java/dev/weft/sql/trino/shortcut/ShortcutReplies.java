@@ -14,6 +14,7 @@ import jakarta.ws.rs.container.ContainerRequestFilter;
 import jakarta.ws.rs.container.ContainerResponseContext;
 import jakarta.ws.rs.container.ContainerResponseFilter;
 import java.net.URI;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
@@ -70,7 +71,7 @@ public final class ShortcutReplies implements ContainerRequestFilter, ContainerR
                 answer.data(),
                 stats,
                 null,
-                answer.warnings(),
+                List.of(),
                 null,
                 OptionalLong.empty());
     }

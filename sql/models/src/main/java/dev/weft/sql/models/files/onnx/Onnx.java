@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Translates the operators that {@code predict} runs, and so works for any recursive program. */
 public final class Onnx {
@@ -44,7 +45,7 @@ public final class Onnx {
     private final long iteration;
     private final String features;
     private final int featureWidth;
-    private final OnnxInputs inputs = new OnnxInputs(graph);
+    private final OnnxInputs inputs;
     private final Function<Slot, OnnxVectors> vectors;
     private final Map<Slot, Function<OnnxInputs.Keys, String>> lookups = new HashMap<>();
 
@@ -52,6 +53,7 @@ public final class Onnx {
             Step step,
             long iteration,
             Encoding encoding,
+            UnaryOperator<String> inputNames,
             Function<Slot, Body> weights,
             Function<Slot, OnnxVectors> vectors) {
         this.vectors = vectors;
@@ -59,6 +61,7 @@ public final class Onnx {
         this.step = step;
         this.iteration = iteration;
         this.weights = weights;
+        this.inputs = new OnnxInputs(graph, inputNames);
         this.features = inputs.encode(encoding);
     }
 
@@ -67,6 +70,7 @@ public final class Onnx {
             Model model,
             long version,
             Encoding encoding,
+            UnaryOperator<String> inputNames,
             boolean predictsLogits,
             Function<Slot, Body> weights,
             Function<Slot, OnnxVectors> vectors,
@@ -74,7 +78,7 @@ public final class Onnx {
         Step step = model.program()
                 .scoring(version, SOME_ROWS)
                 .orElseThrow(() -> ModelException.invalid("Model '%s' has no PREDICT to export", model.name()));
-        Onnx onnx = new Onnx(step, version + 1, encoding, weights, vectors);
+        Onnx onnx = new Onnx(step, version + 1, encoding, inputNames, weights, vectors);
         step.operators().forEach(operator -> onnx.values.add(onnx.translate(operator)));
         onnx.addOutputs(encoding, model.options().network().isPresent(), predictsLogits);
         Body file = onnx.graph.toModel(model.name(), metadata);

@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,9 +33,14 @@ import java.util.stream.LongStream;
 /**
  * What {@code FeatureEncoder} does, in ONNX: from an input for each column to the matrix of features.
  *
+ * @param names gives the name of each column's input
  * @param codes for each column that could be crossed, what adds its {@linkplain CrossEncoder code} to the graph
  */
-record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, Supplier<String>> codes) {
+record OnnxInputs(
+        OnnxGraph graph,
+        UnaryOperator<String> names,
+        Map<Integer, Keys> sparseInputs,
+        Map<String, Supplier<String>> codes) {
     static final String ROWS = "rows";
 
     /** What an embedded column's input takes for NULL. */
@@ -45,8 +51,8 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, 
     /** Two matrices with a row for each example: the ids of its keys, and their weights. */
     record Keys(String ids, String weights) {}
 
-    OnnxInputs(OnnxGraph graph) {
-        this(graph, new HashMap<>(), new HashMap<>());
+    OnnxInputs(OnnxGraph graph, UnaryOperator<String> names) {
+        this(graph, names, new HashMap<>(), new HashMap<>());
     }
 
     String encode(Encoding encoding) {
@@ -127,7 +133,7 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, 
     }
 
     private String column(Feature feature, OnnxGraph.Type type) {
-        return graph.apply("Unsqueeze", graph.input(feature.column(), type, ROWS), graph.longs(1));
+        return graph.apply("Unsqueeze", graph.input(names.apply(feature.column()), type, ROWS), graph.longs(1));
     }
 
     private String scaled(String values, List<Scaling> scalings) {
@@ -143,8 +149,8 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, 
     }
 
     private String vector(Feature.Vector vector) {
-        String values =
-                graph.input(vector.column(), DOUBLE, ROWS, vector.elements().size());
+        String values = graph.input(
+                names.apply(vector.column()), DOUBLE, ROWS, vector.elements().size());
         String inputs = scaled(values, vector.elements());
         if (vector.flagged().isEmpty()) {
             return inputs;
@@ -182,7 +188,7 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, 
     private String embedded(Feature.Embedded feature) {
         String length = feature.column() + "_terms";
         String ids = feature.bag()
-                ? graph.input(feature.column(), OnnxGraph.Type.INT64, ROWS, length)
+                ? graph.input(names.apply(feature.column()), OnnxGraph.Type.INT64, ROWS, length)
                 : column(feature, OnnxGraph.Type.INT64);
         String weights = feature.bag()
                 ? keyWeights(feature, weightsOf(feature, length))
@@ -200,7 +206,7 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, 
 
     /** Declares the input for a bag's weights. One that is not finite counts as 0. */
     private String weightsOf(Feature bag, String length) {
-        String weights = graph.input(bag.column() + ".weights", FLOAT, ROWS, length);
+        String weights = graph.input(names.apply(bag.column()) + ".weights", FLOAT, ROWS, length);
         return graph.apply("Where", isFinite(graph.cast(weights, DOUBLE)), weights, graph.scalar(0));
     }
 
@@ -216,7 +222,7 @@ record OnnxInputs(OnnxGraph graph, Map<Integer, Keys> sparseInputs, Map<String, 
 
     private String bag(Feature.Bag bag, String type) {
         String length = bag.column() + "_terms";
-        String terms = graph.input(bag.column(), STRING, ROWS, length);
+        String terms = graph.input(names.apply(bag.column()), STRING, ROWS, length);
         int others = bag.terms().size();
         String totals = graph.apply(
                 "ScatterElements",

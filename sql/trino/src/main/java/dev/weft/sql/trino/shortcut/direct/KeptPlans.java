@@ -15,7 +15,6 @@ import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.command.UpdatesProperty;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.sql.trino.guard.SessionProperties;
-import dev.weft.sql.trino.plan.FunctionWarnings;
 import dev.weft.sql.trino.shortcut.statement.Answer;
 import dev.weft.sql.trino.shortcut.statement.Asker;
 import dev.weft.sql.trino.shortcut.statement.Basis;
@@ -26,12 +25,9 @@ import io.airlift.log.Logger;
 import io.trino.Session;
 import io.trino.client.ClientCapabilities;
 import io.trino.client.Column;
-import io.trino.client.Warning;
 import io.trino.server.protocol.JsonBytesQueryDataProducer;
 import io.trino.server.protocol.ProtocolUtil;
 import io.trino.server.protocol.QueryResultRows;
-import io.trino.spi.TrinoWarning;
-import io.trino.spi.WarningCode;
 import io.trino.spi.type.Type;
 import io.trino.split.PageSourceManager;
 import io.trino.split.SplitManager;
@@ -71,13 +67,7 @@ public final class KeptPlans {
     private record Key(
             List<String> shape, List<String> otherLiterals, List<Type> slots, List<String> settings, String user) {}
 
-    private record Kept(
-            Basis basis,
-            List<Column> columns,
-            List<Type> types,
-            List<Warning> warnings,
-            ShortRun.Step root,
-            int bytes) {}
+    private record Kept(Basis basis, List<Column> columns, List<Type> types, ShortRun.Step root, int bytes) {}
 
     private final boolean rightsDiffer;
     private final Drafts drafts;
@@ -224,7 +214,6 @@ public final class KeptPlans {
                 basis,
                 columns,
                 types,
-                FunctionWarnings.of(output).stream().map(KeptPlans::forClients).toList(),
                 steps.compile(output.getSource(), output.getOutputSymbols(), List.of()),
                 basis.bytes() + bytesOf(texts) + PART_BYTES * parts);
     }
@@ -238,13 +227,7 @@ public final class KeptPlans {
         Stops.repeat();
         return Answer.withoutRows(
                         plan.columns, plan.basis.tables(), plan.basis.hidesRows() ? Answer.Effort.NONE : run.effort)
-                .withWarnings(plan.warnings)
                 .plus(new JsonBytesQueryDataProducer(run.session, plan.types).produce(null, rows, _ -> {}));
-    }
-
-    private static Warning forClients(TrinoWarning warning) {
-        WarningCode code = warning.getWarningCode();
-        return new Warning(new Warning.Code(code.getCode(), code.getName()), warning.getMessage());
     }
 
     private static int bytesOf(List<String> texts) {

@@ -8,7 +8,6 @@ import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.json.JsonMapperProvider;
 import io.trino.client.Column;
 import io.trino.client.QueryData;
-import io.trino.client.Warning;
 import io.trino.server.protocol.JsonBytesQueryData;
 import io.trino.server.protocol.JsonEncodingUtils;
 import io.trino.spi.Page;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts each is one or more rows in JSON, with commas between them
  * @param tables those that the statement used, for the audit log
  */
-public record Answer(
-        List<Column> columns, List<String> parts, List<String> tables, Effort effort, List<Warning> warnings) {
+public record Answer(List<Column> columns, List<String> parts, List<String> tables, Effort effort) {
     /** A larger result is streamed to its own client alone. */
     public static final long BYTES_MAX = Math.min(Heap.BYTES / 256, 8 << 20);
 
@@ -46,11 +44,7 @@ public record Answer(
     }
 
     public static Answer withoutRows(List<Column> columns, List<String> tables, Effort effort) {
-        return new Answer(columns, List.of(), tables, effort, List.of());
-    }
-
-    public Answer withWarnings(List<Warning> given) {
-        return new Answer(columns, parts, tables, effort, given);
+        return new Answer(columns, List.of(), tables, effort);
     }
 
     /** Adds the rows of one reply, unless they make the answer too large or cannot be written. */
@@ -73,7 +67,7 @@ public record Answer(
                 .addAll(parts)
                 .add(text.withoutBrackets())
                 .build();
-        return Optional.of(new Answer(columns, more, tables, effort, warnings));
+        return Optional.of(new Answer(columns, more, tables, effort));
     }
 
     /** About how much of the heap it takes. */

@@ -1,0 +1,45 @@
+# Inputs that change
+
+A test of 45dc9e81 found several ways in which a model got other values than it was trained on, and gave an answer all the same. The options below were reasoned out. Only those that were chosen were built, unless a figure says otherwise.
+
+## A column from elsewhere
+
+A refit compares each column's formula, which ended at the names of stored columns. So `s.weight` and `c.weight` were one, and a refit from the first to the second was published at an accuracy of 0.51 after 1.00.
+
+| Option | Verdict |
+|---|---|
+| Put the table's name into the formula | It misses the two sides of a table's join with itself, and an airport that is joined by the destination in place of the origin. A model that moves to a copy of its table would lose its weights |
+| Compare the values of all columns at every refit | A changed filter makes every column differ, and each refit pays two scans |
+| Join the two queries by the id | Many models have none, and the queries may have different schemas and snapshots |
+| **A second digest with origins, and let the values decide where only that differs** | Chosen |
+
+An origin is a table and, if it is joined to others, the conditions that choose its row (`JoinConditions`). A condition belongs to the last table that it reads. Giving it to both would make every column of the main table a suspect whenever a join is added.
+The origin goes into the leaves of the formula and not into a set beside it, since `s.x - c.x` and `c.x - s.x` have the same set.
+
+| The values of the columns with another origin | Then |
+|---|---|
+| One query has all of the other's rows | Nothing has changed. This is a copy, a longer or shorter history, or a join in other words |
+| The rows and the tables are the same, and the values are not | The column is derived otherwise, and starts afresh |
+| Anything else | It keeps its weights, the refit says so, and a feature's is not published |
+
+The first row needs no join. Each query gives its 4,096 lowest row hashes, and below the lower of the two ends, one sample must contain the other, with at least 32 different rows. That can overlook a change in fewer than about one row in a thousand.
+A move to a table with wholly other rows, such as next year's, cannot be told from a move to another meaning, and so falls in the last row.
+
+## A column that the input lacks
+
+A column that a refit had brought counted as NULL where an input lacked it, so that old clients went on scoring. [We had shown](definitions-by-version.md#refitting) that no rule can tell such a client from a misspelling, and drew the wrong conclusion, a warning. Python's client shows none, and the old client's answers are just as wrong once the model relies on the column.
+
+| Option | Verdict |
+|---|---|
+| Refuse names that are near the missing one | It guesses, and leaves the old client at a coin's accuracy |
+| Optional only for the refit's own version, whose weights for it are zero | No answer is wrong, but clients break in the night, when the next version is published and nobody watches |
+| An option that names optional columns | `NULL AS name` says the same, in the statement that it affects |
+| **Refuse** | Clients break when the person who made the change is there, who is told which columns are new, and `RESTORE VERSION` undoes it. Inputs may have more columns than a model reads, so clients can go first |
+
+This deleted the optional columns, and the way by which a function's warning reached a kept plan. Stored models still have the field, which nothing reads.
+The judge still feeds NULL for a feature that rows kept from before a refit lack. That is on purpose, and it knows which those are.
+
+## ONNX and `TRANSFORM`
+
+ONNX has operators for a small part of SQL. Translating that part would make the meaning of an input depend on whether its expression happens to be covered, and each function would need Trino's rules for NULL, overflow and division again.
+Renaming every derived input would break programs that are right today. So only an input that could be mistaken is renamed: one that has the name of a column of the model's query, and is not just that column.
