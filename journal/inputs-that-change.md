@@ -43,3 +43,12 @@ The judge still feeds NULL for a feature that rows kept from before a refit lack
 
 ONNX has operators for a small part of SQL. Translating that part would make the meaning of an input depend on whether its expression happens to be covered, and each function would need Trino's rules for NULL, overflow and division again.
 Renaming every derived input would break programs that are right today. So only an input that could be mistaken is renamed: one that has the name of a column of the model's query, and is not just that column.
+
+## Drift that was not measured
+
+`drift` began at 0 and took the worst of its gauges, so a column for which no gauge looked at values was "not drifted". That held for missing, unscaled and constant elements of arrays, for dates and times, and for most of what an old encoding has.
+
+Buckets for each element, as numbers have, would see every change, but take about 300 bytes for each of up to 65,536 elements. One set of buckets for all elements would hide a dead sensor among a hundred. So an element keeps its mean, and gains the share of vectors that lack it. Both are stored only where the feature does not imply them, so the usual wide array costs nothing more.
+A change of spread alone is not seen: a sound test for it needs fourth moments, which heavy tails spoil.
+
+A gauge of NULLs or of unknown categories can prove a drift, but not its absence. So such a column is NULL, and not false, until that gauge alarms.

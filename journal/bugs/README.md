@@ -381,6 +381,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Copies of a row were fed together, so a large source of repeated rows trained a bad model](copies-of-a-row-were-fed-together.md) |  | fixed |
 | WRONG | [`clip_norm` left out a dense table if another of its family had a row for each key](dense-table-was-left-out-of-the-clipped-norm.md) |  | fixed |
 | WRONG | [The documents gave the wrong id for an embedded UUID](documented-id-of-a-uuid-was-wrong.md) | F6 | fixed |
+| WRONG | [`drift` said 0 for arrays whose elements were missing or not scaled, and for dates](drift-called-unmeasured-arrays-unchanged.md) | A202, A203 | fixed |
 | WRONG | [`drift` missed amounts and some categories, and took another type for a change](drift-missed-changes-and-saw-one-in-a-type.md) | T6, T11 | fixed |
 | WRONG | [An older query whose equalities the optimizer made into a list with a NULL was taken for plain](equalities-with-a-null-passed-for-plain.md) |  | fixed |
 | WRONG | [A prediction that took the gradient of a mean depended on how many rows were scored with it](gradient-of-a-mean-depended-on-other-rows.md) |  | fixed |

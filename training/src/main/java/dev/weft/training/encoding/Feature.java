@@ -118,6 +118,11 @@ public sealed interface Feature {
             return value >= low && value <= high;
         }
 
+        /** Whether it leaves numbers as they are, and so says nothing of their spread. */
+        public boolean isRaw() {
+            return mean == 0 && scale == 1 && low == -Double.MAX_VALUE;
+        }
+
         public boolean isConstant() {
             return low == high;
         }

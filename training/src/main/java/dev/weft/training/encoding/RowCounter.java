@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Makes the {@link RowCounts} of pages of rows. It is not thread-safe.
  *
  * <p>A value is unknown if it is NULL, a number beyond its bounds, a category that has no input of its own, or a bag of only
- * such terms. Vectors are not looked at, since a scan does not read most of them.
+ * such terms. So is a vector of only such numbers, but a scan does not read most vectors, and so counts none.
  */
 public final class RowCounter {
     /** Counts the unknown values of one feature, among some rows. */
@@ -34,6 +34,10 @@ public final class RowCounter {
     private long unknownLabels;
 
     public RowCounter(Encoding encoding, List<SourceColumn> columns) {
+        this(encoding, columns, /* readsVectors= */ false);
+    }
+
+    public RowCounter(Encoding encoding, List<SourceColumn> columns, boolean readsVectors) {
         labels = encoding.target().map(target -> new LabelEncoder(target, columns));
         ToIntFunction<String> positions = SourceColumn.positionsIn(columns);
         Map<String, String> fitted = FittedTypes.of(encoding);
@@ -42,7 +46,7 @@ public final class RowCounter {
                     int position = positions.applyAsInt(feature.column());
                     boolean asFloats = FittedTypes.meetAsFloats(
                             columns.get(position).type(), fitted.getOrDefault(feature.column(), ""));
-                    return new Column(feature.column(), position, unknownsOf(feature, asFloats));
+                    return new Column(feature.column(), position, unknownsOf(feature, asFloats, readsVectors));
                 })
                 .toList();
         unknownValues = new long[features.size()];
@@ -76,7 +80,7 @@ public final class RowCounter {
         }
     }
 
-    private static Unknowns unknownsOf(Feature feature, boolean asFloats) {
+    private static Unknowns unknownsOf(Feature feature, boolean asFloats, boolean readsVectors) {
         return switch (feature) {
             case Feature.Numeric numeric -> numbersBeyond(numeric.scaling(), asFloats);
             case Feature.Moment moment ->
@@ -84,7 +88,7 @@ public final class RowCounter {
             case Feature.Category category -> unknownCategories(new HashSet<>(category.values()));
             case Feature.Bag bag -> unknownBags(new HashSet<>(bag.terms()));
             case Feature.Embedded _ -> (cells, rows) -> cells.mayHaveNull() ? count(rows, cells::isNull) : 0;
-            case Feature.Vector _ -> (_, _) -> 0;
+            case Feature.Vector vector -> readsVectors ? unknownVectors(vector.elements()) : (_, _) -> 0;
         };
     }
 
@@ -98,6 +102,20 @@ public final class RowCounter {
             }
             return beyond;
         };
+    }
+
+    /** A vector of another length is refused where it is encoded. */
+    private static Unknowns unknownVectors(List<Feature.Scaling> elements) {
+        double[] values = new double[elements.size()];
+        return (cells, rows) -> count(rows, row -> {
+            if (cells.isNull(row) || cells.length(row) != values.length) {
+                return true;
+            }
+            cells.vector(row, values);
+            return IntStream.range(0, values.length)
+                    .noneMatch(at -> elements.get(at).covers(values[at])
+                            || (float) values[at] == (float) elements.get(at).fill());
+        });
     }
 
     private static Unknowns unknownCategories(Set<String> known) {

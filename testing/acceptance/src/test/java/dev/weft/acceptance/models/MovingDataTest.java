@@ -46,6 +46,39 @@ final class MovingDataTest {
                 .isEqualTo(drifted);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        true  | ARRAY[sin(id), cos(id)]                  | CAST(ARRAY[NULL, NULL] AS array(double))  | true
+        true  | ARRAY[sin(id), cos(id)]                  | ARRAY[sin(id), IF(id % 3 > 0, cos(id))]   | true
+        true  | ARRAY[sin(id), IF(id % 3 > 0, cos(id))]  | ARRAY[cos(id), IF(id % 3 < 2, sin(id))]   | false
+        true  | ARRAY[sin(id), IF(id % 3 > 0, cos(id))]  | ARRAY[sin(id), cos(id)]                   | true
+        true  | ARRAY[sin(id), 0]                        | ARRAY[sin(id), 7]                         | true
+        true  | ARRAY[sin(id), 0.1]                      | CAST(ARRAY[cos(id), 0.1] AS array(real))  | false
+        false | ARRAY[sin(id), 10 + cos(id)]             | ARRAY[sin(id), 50 + 1.8 * cos(id)]        | true
+        false | ARRAY[sin(id), 10 + cos(id)]             | ARRAY[nan(), 10 + cos(id)]                | true
+        false | ARRAY[sin(id), 10 + cos(id)]             | ARRAY[cos(id), 10 + sin(id)]              | false
+        true  | date_add('day', id, DATE '2026-01-01')   | DATE '1999-01-01'                         |
+        true  | date_add('day', id, DATE '2026-01-01')   | CAST(NULL AS date)                        | true""")
+    void driftSeesEachElementOfAnArrayAndIsNullWhereItDidNotMeasure(
+            boolean standardize, String fitted, String later, Boolean drifted) {
+        sql.run(
+                "CREATE OR REPLACE MODEL outdated WITH (label = 'y', hidden = ARRAY[], standardize = %s) AS SELECT %s AS x, id %% 2 AS y FROM ids"
+                        .formatted(standardize, fitted));
+        sql.run("TRAIN MODEL outdated FOR 1 ITERATION");
+        Map<String, Object> found =
+                row(sql, "SELECT * FROM TABLE(drift('outdated', TABLE(SELECT %s AS x FROM ids), 1))".formatted(later));
+        assertThat(found.get("drifted")).isEqualTo(drifted);
+        assertThat(found.get("drift") == null).isEqualTo(drifted == null);
+    }
+
+    @Test
+    void anArrayWithoutAKnownElementIsUnknown() {
+        train("ARRAY[sin(id), cos(id)] AS x, sin(id) > 0 AS y");
+        assertThat(sql.doubleValue("""
+                SELECT unknown_shares['x'] FROM TABLE(evaluate('outdated', TABLE(
+                    SELECT IF(id % 4 > 0, ARRAY[IF(id % 4 = 1, sin(id)), IF(id % 4 = 2, 1e9)]) AS x, true AS y FROM ids)))""")).isEqualTo(0.75);
+    }
+
     @Test
     void aClaimForARowOfAnUnknownClassIsWrong() {
         train("CAST(id % 3 AS varchar) AS x, CAST(id % 3 AS varchar) AS y");

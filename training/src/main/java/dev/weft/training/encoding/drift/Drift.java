@@ -22,6 +22,11 @@ public record Drift(double size, boolean alarming) {
 
     /** Compares the counts of two samples. Whether they differ at all is decided by a G-test. */
     static Drift between(long[] fitted, long[] seen) {
+        return between(fitted, seen, 1);
+    }
+
+    /** @param tests how many such comparisons are made for the column */
+    static Drift between(long[] fitted, long[] seen, int tests) {
         double fittedRows = (double) Arrays.stream(fitted).sum();
         double seenRows = (double) Arrays.stream(seen).sum();
         double size = 0;
@@ -36,7 +41,7 @@ public record Drift(double size, boolean alarming) {
             statistic += before > 0 ? 2 * fitted[bucket] * StrictMath.log(before / pooled) : 0;
             statistic += now > 0 ? 2 * seen[bucket] * StrictMath.log(now / pooled) : 0;
         }
-        return of(size, statistic, Math.max(1, buckets - 1), 1);
+        return of(size, statistic, Math.max(1, buckets - 1), tests);
     }
 
     /**

@@ -12,6 +12,7 @@ import dev.weft.training.encoding.SourceColumn;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +27,7 @@ public final class DriftMeter {
     /** With fewer fitted rows, like rows may well bring categories that were never seen. */
     private static final long ROWS_FOR_A_CATEGORY_MIN = 100;
 
-    /** @param drift is empty if there were no rows, or if the encoding records nothing to compare with */
+    /** @param drift is empty if the values were not compared, for want of rows or of a record of the fitted ones, and nothing else is alarming */
     public record Finding(String column, Optional<Drift> drift) {}
 
     private record Reading(Feature feature, Gauge gauge) {}
@@ -80,13 +81,20 @@ public final class DriftMeter {
     /** A finding for each feature, the largest drift first. */
     public static List<Finding> findings(Encoding encoding, DriftSums sums) {
         Map<String, Drift> drifts = new HashMap<>();
+        Set<String> measured = new HashSet<>();
         Streams.forEachPair(readingsOf(encoding, _ -> false).stream(), sums.byGauge().stream(), (reading, gathered) -> {
             if (gathered.length > 0) {
                 drifts.merge(reading.feature().column(), reading.gauge().driftOf(gathered), Drift::orWorse);
+                if (reading.gauge().hasMeasured(gathered)) {
+                    measured.add(reading.feature().column());
+                }
             }
         });
         return encoding.features().stream()
-                .map(feature -> new Finding(feature.column(), Optional.ofNullable(drifts.get(feature.column()))))
+                .map(feature -> new Finding(
+                        feature.column(),
+                        Optional.ofNullable(drifts.get(feature.column()))
+                                .filter(drift -> drift.alarming() || measured.contains(feature.column()))))
                 .sorted(Comparator.comparingDouble(
                         finding -> -finding.drift().map(Drift::size).orElse(-1.0)))
                 .toList();
@@ -141,11 +149,22 @@ public final class DriftMeter {
                 (cells, some) -> IntStream.of(some).filter(cells::isNull).count();
         report.ifPresent(found -> gauges.add(new Gauge.Share(isNull, found.nullShare(), rows)));
         switch (feature) {
-            case Feature.Numeric number -> gauges.add(new Gauge.Means(List.of(number.scaling()), false, rows));
-            case Feature.Vector vector -> gauges.add(new Gauge.Means(vector.elements(), true, rows));
+            case Feature.Numeric number
+            when !number.scaling().isRaw() && !number.scaling().isConstant() ->
+                gauges.add(new Gauge.Means(number.scaling(), rows));
+            case Feature.Vector vector ->
+                gauges.add(Gauge.Elements.of(
+                        vector,
+                        report.flatMap(ColumnReport::elements),
+                        Math.max(
+                                1,
+                                Math.round(rows
+                                        * (1
+                                                - report.map(ColumnReport::nullShare)
+                                                        .orElse(0.0))))));
             case Feature.Category category ->
                 shareOfOthers(category, report, rows).ifPresent(gauges::add);
-            case Feature.Moment _, Feature.Bag _, Feature.Embedded _ -> {}
+            case Feature.Numeric _, Feature.Moment _, Feature.Bag _, Feature.Embedded _ -> {}
         }
         return gauges;
     }

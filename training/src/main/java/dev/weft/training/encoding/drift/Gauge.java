@@ -4,14 +4,18 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Distribution;
+import dev.weft.training.encoding.ElementSpread;
 import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.FeatureEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** One comparison of a column with its fitted rows. What it gathers are sums of whole numbers, so the rows' order does not show. */
@@ -22,6 +26,11 @@ sealed interface Gauge {
     void add(Cells cells, int size, int[] rows, long[] sums);
 
     Drift driftOf(long[] sums);
+
+    /** Whether it has compared the column's values. One that has not can find a drift, but cannot show that there is none. */
+    default boolean hasMeasured(long[] sums) {
+        return true;
+    }
 
     /**
      * Compares with a stored distribution.
@@ -113,7 +122,9 @@ sealed interface Gauge {
 
         @Override
         public Drift driftOf(long[] sums) {
-            return Means.worstOf(sums, term -> fitted.get(term).count());
+            return IntStream.range(0, fitted.size())
+                    .mapToObj(term -> Means.driftOf(sums, term, fitted.get(term).count()))
+                    .reduce(new Drift(0, false), Drift::orWorse);
         }
     }
 
@@ -140,53 +151,116 @@ sealed interface Gauge {
             long passed = Math.round(fittedShare * fittedRows);
             return Drift.between(new long[] {passed, fittedRows - passed}, sums);
         }
+
+        @Override
+        public boolean hasMeasured(long[] sums) {
+            return false;
+        }
     }
 
     /**
-     * Compares the mean of a number, or of each element of a vector. A normal distribution that moves by d deviations has the
-     * index d squared. Each element has a count, a sum and a sum of squares.
+     * Compares each element of the vectors that are not NULL, by its {@linkplain Means mean} and by how often it is missing. The last sum counts those vectors.
+     *
+     * @param known the elements for which the fitted rows are on record
      */
-    record Means(List<Scaling> elements, boolean vectors, long fittedRows) implements Gauge {
+    record Elements(List<Scaling> standards, ElementSpread fitted, IntPredicate known) implements Gauge {
+        /** Without a record of its own, a feature still tells of the elements that vary and have no flag: they were hardly ever missing. */
+        static Elements of(Feature.Vector vector, Optional<ElementSpread> recorded, long vectors) {
+            List<Scaling> own = vector.elements();
+            if (recorded.isPresent()) {
+                List<Scaling> standards = recorded.get().standards();
+                return new Elements(standards.size() == own.size() ? standards : own, recorded.get(), _ -> true);
+            }
+            Set<Integer> flagged = Set.copyOf(vector.flagged());
+            return new Elements(
+                    own,
+                    new ElementSpread(vectors, List.of(), List.of()),
+                    element -> !flagged.contains(element)
+                            && !own.get(element).isConstant()
+                            && own.get(element).low() > -Double.MAX_VALUE);
+        }
+
+        @Override
+        public int sums() {
+            return 3 * standards.size() + 1;
+        }
+
+        @Override
+        public void add(Cells cells, int size, int[] rows, long[] sums) {
+            double[] values = new double[standards.size()];
+            for (int row : rows) {
+                if (cells.isNull(row)) {
+                    continue;
+                }
+                if (cells.length(row) != values.length) {
+                    throw new EncodingException("The model needs vectors of %d elements, but one has %d"
+                            .formatted(values.length, cells.length(row)));
+                }
+                cells.vector(row, values);
+                sums[sums.length - 1]++;
+                for (int element = 0; element < values.length; element++) {
+                    Means.add(standards.get(element), values[element], element, sums);
+                }
+            }
+        }
+
+        @Override
+        public Drift driftOf(long[] sums) {
+            long vectors = sums[sums.length - 1];
+            Drift worst = new Drift(0, false);
+            for (int element = 0; element < standards.size() && vectors > 0; element++) {
+                long missing = fitted.missingAt(element);
+                long present = fitted.vectors() - missing;
+                Scaling standard = standards.get(element);
+                if (known.test(element)) {
+                    worst = worst.orWorse(Drift.between(
+                            new long[] {present, missing},
+                            new long[] {sums[3 * element], vectors - sums[3 * element]},
+                            standards.size()));
+                }
+                if (present > 0 && !standard.isRaw() && (known.test(element) || !standard.isConstant())) {
+                    worst = worst.orWorse(Means.driftOf(sums, element, present));
+                }
+            }
+            return worst;
+        }
+
+        @Override
+        public boolean hasMeasured(long[] sums) {
+            return sums[sums.length - 1] > 0
+                    && IntStream.range(0, standards.size())
+                            .allMatch(element -> known.test(element)
+                                    && !standards.get(element).isRaw());
+        }
+    }
+
+    /**
+     * Compares the mean of a number. A normal distribution that moves by d deviations has the
+     * index d squared. It has a count, a sum and a sum of squares.
+     */
+    record Means(Scaling standard, long fittedRows) implements Gauge {
         private static final double DEVIATIONS_MAX = 64;
         private static final double UNIT = 256;
 
         @Override
         public int sums() {
-            return 3 * elements.size();
+            return 3;
         }
 
         @Override
         public void add(Cells cells, int size, int[] rows, long[] sums) {
-            double[] values = new double[elements.size()];
-            for (int row : rows) {
-                if (cells.isNull(row)) {
-                    continue;
-                }
-                if (!vectors) {
-                    values[0] = cells.number(row);
-                } else if (cells.length(row) == values.length) {
-                    cells.vector(row, values);
-                } else {
-                    throw new EncodingException("The model needs vectors of %d elements, but one has %d"
-                            .formatted(values.length, cells.length(row)));
-                }
-                add(values, sums);
-            }
+            IntStream.of(rows).forEach(row -> add(standard, cells.numberOrNaN(row), 0, sums));
         }
 
-        private void add(double[] values, long[] sums) {
-            for (int element = 0; element < values.length; element++) {
-                Scaling scaling = elements.get(element);
-                // A model that does not standardize has not recorded the deviation.
-                if (Double.isFinite(values[element]) && (scaling.mean() != 0 || scaling.scale() != 1)) {
-                    add(scaling, values[element], element, sums);
-                }
+        /** A number that never varied has no deviation, so any other value counts as one. */
+        private static void add(Scaling standard, double value, int element, long[] sums) {
+            if (!Double.isFinite(value)) {
+                return;
             }
-        }
-
-        private static void add(Scaling scaling, double value, int element, long[] sums) {
-            double deviations =
-                    Math.clamp(scaling.apply(value) - scaling.apply(scaling.fill()), -DEVIATIONS_MAX, DEVIATIONS_MAX);
+            double deviations = standard.isConstant()
+                    ? ((float) value == (float) standard.fill() ? 0 : 1)
+                    : Math.clamp(
+                            standard.apply(value) - standard.apply(standard.fill()), -DEVIATIONS_MAX, DEVIATIONS_MAX);
             sums[3 * element]++;
             sums[3 * element + 1] += Math.round(deviations * UNIT);
             sums[3 * element + 2] += Math.round(deviations * deviations * UNIT);
@@ -194,22 +268,19 @@ sealed interface Gauge {
 
         @Override
         public Drift driftOf(long[] sums) {
-            return worstOf(sums, _ -> fittedRows);
+            return driftOf(sums, 0, fittedRows);
         }
 
-        private static Drift worstOf(long[] sums, IntToLongFunction fittedCount) {
-            Drift worst = new Drift(0, false);
-            for (int at = 0; at < sums.length; at += 3) {
-                long count = Math.max(1, sums[at]);
-                double mean = sums[at + 1] / UNIT / count;
-                double variance = Math.max(1, sums[at + 2] / UNIT / count - mean * mean);
-                worst = worst.orWorse(Drift.of(
-                        mean * mean,
-                        mean * mean / (variance / count + 1.0 / fittedCount.applyAsLong(at / 3)),
-                        1,
-                        sums.length / 3));
-            }
-            return worst;
+        @Override
+        public boolean hasMeasured(long[] sums) {
+            return sums[0] > 0;
+        }
+
+        private static Drift driftOf(long[] sums, int element, long fittedCount) {
+            long count = Math.max(1, sums[3 * element]);
+            double mean = sums[3 * element + 1] / UNIT / count;
+            double variance = Math.max(1, sums[3 * element + 2] / UNIT / count - mean * mean);
+            return Drift.of(mean * mean, mean * mean / (variance / count + 1.0 / fittedCount), 1, sums.length / 3);
         }
     }
 }

@@ -54,6 +54,7 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                         nullShare(position),
                         Optional.empty(),
                         Optional.empty(),
+                        Optional.empty(),
                         Optional.empty()));
             } else {
                 reports.add(feature(position, nextFeature.next()));
@@ -106,7 +107,8 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                 nullShare(position),
                 otherShare,
                 warning,
-                DistributionFitter.of(feature, column(position), profile.summary(position), profile.rows()));
+                DistributionFitter.of(feature, column(position), profile.summary(position), profile.rows()),
+                DistributionFitter.ofElements(feature, column(position), profile.summary(position), profile.rows()));
     }
 
     /** The number that lies furthest beyond the bounds, if any does. */
@@ -207,6 +209,7 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                 skipped,
                 Optional.empty(),
                 labelWarning(position, target),
+                Optional.empty(),
                 Optional.empty());
     }
 

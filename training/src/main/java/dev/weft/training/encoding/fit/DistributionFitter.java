@@ -2,6 +2,7 @@ package dev.weft.training.encoding.fit;
 
 import com.google.common.primitives.Longs;
 import dev.weft.training.encoding.Distribution;
+import dev.weft.training.encoding.ElementSpread;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.ArrayList;
@@ -36,6 +37,27 @@ final class DistributionFitter {
                                 : Map.of()));
             case Feature.Moment _, Feature.Vector _ -> Optional.empty();
         };
+    }
+
+    static Optional<ElementSpread> ofElements(
+            Feature feature, SourceColumn column, SourceProfile.Summary summary, long rows) {
+        if (!(feature instanceof Feature.Vector vector)) {
+            return Optional.empty();
+        }
+        List<NumberSummary> elements = summary.numbers();
+        long vectors = rows - summary.coverage().nulls();
+        return Optional.of(new ElementSpread(
+                vectors,
+                elements.stream().allMatch(element -> element.count() == vectors)
+                        ? List.of()
+                        : elements.stream()
+                                .map(element -> vectors - element.count())
+                                .toList(),
+                vector.elements().stream().noneMatch(Feature.Scaling::isRaw)
+                        ? List.of()
+                        : elements.stream()
+                                .map(element -> new ScalingFitter(column).standard(element, rows))
+                                .toList()));
     }
 
     private static Map<String, Long> commonValues(SourceProfile.Summary summary) {

@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class DriftMeterTest {
     private static final List<SourceColumn> COLUMNS = List.of(
             new SourceColumn("number", "double", SourceColumn.Kind.NUMBER),
-            new SourceColumn("text", "varchar", SourceColumn.Kind.CATEGORY));
+            new SourceColumn("text", "varchar", SourceColumn.Kind.CATEGORY),
+            new SourceColumn("vector", "array(double)", SourceColumn.Kind.VECTOR));
 
     private final Random random = new Random(1);
 
@@ -84,7 +85,7 @@ final class DriftMeterTest {
                 seen.add((double) (row < 100 ? added : row % 3));
             }
             var values = new Values(seen);
-            assertThat(drifted(encoding, new RowPage(seen.size(), List.of(values, values))))
+            assertThat(drifted(encoding, new RowPage(seen.size(), List.of(values, values, new Vectors(values)))))
                     .as("category %d", added)
                     .contains("text");
         }
@@ -94,7 +95,18 @@ final class DriftMeterTest {
     void anEncodingWithoutDistributionsFindsMovedMeansAndNewCategories() {
         Shape shape = Shape.FEW_VALUES;
         assertThat(drifted(withoutDistributions(fit(rows(shape, 0, 20_000))), rows(shape, 1, 500)))
-                .containsExactlyInAnyOrder("number", "text");
+                .containsExactlyInAnyOrder("number", "text", "vector");
+    }
+
+    @Test
+    void whatAnEncodingHasNoRecordOfIsNotCalledUnchanged() {
+        Encoding encoding = withoutDistributions(fit(rows(Shape.OFTEN_NULL, 0, 2000)));
+        var meter = new DriftMeter(encoding, COLUMNS, /* readsVectors= */ true);
+        meter.add(rows(Shape.OFTEN_NULL, 0, 2000));
+        assertThat(DriftMeter.findings(encoding, meter.finish()))
+                .filteredOn(finding -> finding.drift().isEmpty())
+                .extracting(DriftMeter.Finding::column)
+                .containsExactlyInAnyOrder("text", "vector");
     }
 
     private RowPage rows(Shape shape, double shift, int count) {
@@ -102,7 +114,7 @@ final class DriftMeterTest {
                 .limit(count)
                 .boxed()
                 .toList());
-        return new RowPage(count, List.of(values, values));
+        return new RowPage(count, List.of(values, values, new Vectors(values)));
     }
 
     private static Encoding fit(RowPage rows) {
@@ -125,7 +137,7 @@ final class DriftMeterTest {
 
     private static Encoding withoutDistributions(Encoding encoding) {
         JsonNode tree = Json.MAPPER.valueToTree(encoding);
-        tree.get("reports").forEach(report -> ((ObjectNode) report).remove("distribution"));
+        tree.get("reports").forEach(report -> ((ObjectNode) report).remove(List.of("distribution", "elements")));
         String stored = tree.toString();
         assertThat(stored).doesNotContain("distribution");
         return Json.read(stored, Encoding.class);
@@ -137,8 +149,26 @@ final class DriftMeterTest {
         return DriftMeter.driftedColumns(encoding, meter.finish());
     }
 
+    /** Vectors of one element, which are never NULL themselves. */
+    private static final class Vectors extends Values {
+        Vectors(Values elements) {
+            super(elements.values);
+        }
+
+        @Override
+        public boolean isNull(int row) {
+            return false;
+        }
+    }
+
     /** Numbers, which can also be read as text. NaN is NULL. */
-    private record Values(List<Double> values) implements Cells {
+    private static class Values implements Cells {
+        private final List<Double> values;
+
+        Values(List<Double> values) {
+            this.values = values;
+        }
+
         @Override
         public boolean isNull(int row) {
             return values.get(row).isNaN();
@@ -161,12 +191,12 @@ final class DriftMeterTest {
 
         @Override
         public int length(int row) {
-            throw new UnsupportedOperationException();
+            return 1;
         }
 
         @Override
         public void vector(int row, double[] into) {
-            throw new UnsupportedOperationException();
+            into[0] = values.get(row);
         }
 
         @Override

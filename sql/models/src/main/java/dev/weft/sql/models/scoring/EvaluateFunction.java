@@ -130,7 +130,7 @@ public final class EvaluateFunction extends ScoringFunction<EvaluateFunction.Han
                     rows,
                     (row, prediction) -> metrics().add(labels.actual(rows, row), prediction, weights.of(rows, row)));
             if (counter == null) {
-                counter = new RowCounter(scorer.encoding(), columns);
+                counter = new RowCounter(scorer.encoding(), columns, /* readsVectors= */ true);
             }
             try (var _ = EncodingMemory.reserve(EncodingMemory.ofLongest(rows.columns(), rows.size()))) {
                 counter.add(rows);
