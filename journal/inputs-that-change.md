@@ -52,3 +52,21 @@ Buckets for each element, as numbers have, would see every change, but take abou
 A change of spread alone is not seen: a sound test for it needs fourth moments, which heavy tails spoil.
 
 A gauge of NULLs or of unknown categories can prove a drift, but not its absence. So such a column is NULL, and not false, until that gauge alarms.
+
+## What fitting takes
+
+An element's summary is nine small objects, of about 500 bytes together, so a profile of 196,608 elements takes 100 MB of a heap of 512. The one limit allowed a quarter of the heap for a profile, and nobody counted the profiles: one for each open lane, the node's total, and on the gateway
+each report as bytes, as objects, and merged. A holdout by ids doubles them all, and adds the whole. The engine's guard can stop only queries, and most of these outlive theirs.
+
+| Option | Verdict |
+|---|---|
+| Lower the limit | The number of copies depends on the cores, the nodes and the other statements, so no limit holds |
+| Summaries as flat arrays | About 200 bytes each, and the same fault at 2.5 times the width |
+| Charge the query's account | The total outlives the query, and the gateway's copies belong to none |
+| One budget for all copies | Two statements whose scans have filled it both wait for room to merge, and both fail |
+| **A budget for each use, and fewer copies** | Chosen: a quarter of the heap for nodes' shares, a quarter for gateways' wholes, and a sixteenth for lanes |
+
+A lane that gets no memory adds its rows to the node's total, under a lock, so it never waits for memory. A share of over 1 MB is announced by its size, and the gateway fetches it 4,096 elements at a time, from one node after another.
+Smaller shares come with the report as before, so a thousand nodes cost no further round trips. Profiles of a 128th of a budget are not counted, so a wide statement never holds up a narrow one.
+
+What remains: the terms of a page of bags are counted just after they are taken. The tallies of texts have their own bound, and are not counted here. A share whose gateway has died keeps its memory for an hour, during which wide statements may be refused.

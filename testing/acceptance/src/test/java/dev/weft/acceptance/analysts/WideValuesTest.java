@@ -165,6 +165,24 @@ final class WideValuesTest {
                 .hasMessageContaining("their names are too long");
     }
 
+    /** With a holdout by ids there are two profiles on each node, and three on the gateway. Those of the wide source would not fit in its heap. */
+    @Test
+    void aSourceThatIsTooWideToFitFailsAloneAndLeavesItsMemoryToTheNext() {
+        String vector =
+                "flatten(transform(sequence(0, 7), j -> transform(sequence(1, 8192), k -> CAST(sin(id * (8192 * j + k)) AS real))))";
+        sql.execute("CREATE TABLE waves AS SELECT id, %s x, id %% 2 y".formatted(vector) + NUMBERS.formatted(16));
+        String create =
+                "CREATE MODEL waving WITH (label = 'y', id = 'id', holdout = 0.5, hidden = ARRAY[], batch_size = 2) AS SELECT id, %s, y FROM waves";
+
+        assertThatThrownBy(() -> sql.execute(create.formatted("x, x a, x b, x c")))
+                .hasMessageContaining("Fitting this source needs 384 MB");
+
+        sql.execute(create.formatted("x"));
+        assertThat(sql.longValue("SELECT inputs FROM system.models WHERE model = 'waving'"))
+                .isEqualTo(65_536);
+        sql.execute("DROP MODEL waving");
+    }
+
     /** The file's header holds the encoding, which takes 17 MB. */
     @Test
     void aModelOfTwoHundredThousandInputsIsImportedFromItsOwnExport(@TempDir Path folder) {

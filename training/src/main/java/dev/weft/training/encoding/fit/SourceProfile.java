@@ -2,7 +2,6 @@ package dev.weft.training.encoding.fit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weft.cluster.base.Heap;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.EncodingException;
@@ -14,7 +13,9 @@ import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -30,8 +31,10 @@ public final class SourceProfile {
 
     private static final int VECTOR_LENGTH_MAX = 1 << 16;
 
-    /** The elements of all vectors together. Each has its summary in every thread's profile, and then its place in the encoding. */
-    private static final long ELEMENTS_MAX = Heap.BYTES / 2048;
+    private static final int ELEMENTS_OF_A_SLICE = 4096;
+
+    /** The summaries of some neighbouring elements of a column's vectors. */
+    record Slice(int column, int length, int first, List<NumberSummary> elements) {}
 
     /**
      * @param numbers one for a number, one for each element of a vector, or none before the first value
@@ -185,6 +188,61 @@ public final class SourceProfile {
         }
     }
 
+    ProfileSize size() {
+        Map<Integer, Integer> lengths = new HashMap<>();
+        vectorColumns()
+                .forEach(column ->
+                        lengths.put(column, summaries.get(column).numbers().size()));
+        long terms = summaries.stream()
+                .flatMap(summary -> summary.bags().stream())
+                .mapToLong(bags -> bags.byTerm().size())
+                .sum();
+        return new ProfileSize(lengths, terms, false);
+    }
+
+    /** The lengths of a page's vectors, by their columns, without those that are refused. */
+    Map<Integer, Integer> lengthsIn(RowPage page) {
+        Map<Integer, Integer> lengths = new HashMap<>();
+        vectorColumns()
+                .forEach(column -> IntStream.range(0, page.size())
+                        .filter(row -> !page.column(column).isNull(row))
+                        .map(page.column(column)::length)
+                        .filter(length -> length <= VECTOR_LENGTH_MAX)
+                        .findFirst()
+                        .ifPresent(length -> lengths.put(column, length)));
+        return lengths;
+    }
+
+    /** Takes the summaries of the vectors' elements out of this profile. */
+    List<Slice> removeElements() {
+        List<Slice> slices = new ArrayList<>();
+        vectorColumns().forEach(column -> {
+            List<NumberSummary> all = summaries.get(column).numbers();
+            for (int first = 0; first < all.size(); first += ELEMENTS_OF_A_SLICE) {
+                slices.add(new Slice(
+                        column,
+                        all.size(),
+                        first,
+                        List.copyOf(all.subList(first, Math.min(all.size(), first + ELEMENTS_OF_A_SLICE)))));
+            }
+            all.clear();
+        });
+        return slices;
+    }
+
+    void add(Slice slice) {
+        List<NumberSummary> ours = numbersOfLength(slice.column(), slice.length());
+        for (int element = 0; element < slice.elements().size(); element++) {
+            ours.get(slice.first() + element).add(slice.elements().get(element));
+        }
+    }
+
+    private IntStream vectorColumns() {
+        return Arrays.stream(roles.features())
+                .filter(column -> roles.columns().get(column).kind() == SourceColumn.Kind.VECTOR
+                        && !roles.embedded().contains(column));
+    }
+
     ColumnRoles roles() {
         return roles;
     }
@@ -302,16 +360,6 @@ public final class SourceProfile {
         if (length == 0 || length > VECTOR_LENGTH_MAX) {
             throw new EncodingException("Column '%s' has a vector of %d elements; the lengths allowed are 1 to %d"
                     .formatted(name, length, VECTOR_LENGTH_MAX));
-        }
-        if (length > 1
-                && length
-                                + summaries.stream()
-                                        .mapToLong(summary -> summary.numbers().size())
-                                        .sum()
-                        > ELEMENTS_MAX) {
-            throw new EncodingException(
-                    "The source has over %d numbers in a row, which is this node's memory limit; use fewer or shorter vectors"
-                            .formatted(ELEMENTS_MAX));
         }
         for (int element = 0; element < length; element++) {
             numbers.add(length == 1 ? NumberSummary.ofColumn() : NumberSummary.ofPart());

@@ -6,6 +6,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.RpcException;
@@ -13,6 +14,7 @@ import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.executor.ScratchException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.training.encoding.fit.SplitProfile;
 import dev.weft.training.source.FrozenQuery;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -59,15 +61,27 @@ public final class ScanResult implements AutoCloseable {
         Object oneAtATime = new Object();
         onEach(rowsByNode.keySet(), member -> {
             var request = new SourceScanner.ReportRequest(scan, rowsByNode.get(member.id()));
-            ByteBuffer data = node.rpc()
-                    .exchange(member, SourceScanner.REPORT, RpcMessage.of(request), REPORT_TIMEOUT)
-                    .data();
-            byte[] json = new byte[data.remaining()];
-            data.get(json);
+            byte[] json = fetch(member, SourceScanner.REPORT, request);
             synchronized (oneAtATime) {
                 consumer.accept(member.id(), Json.read(json, type));
             }
         });
+    }
+
+    SplitProfile.Piece pieceOfSurvey(String nodeId, int index) {
+        Member member = node.membership().member(nodeId).orElseThrow(ScanResult::nodeLost);
+        return Json.read(
+                fetch(member, SourceScanner.PIECE, new SourceScanner.PieceRequest(scan, index)),
+                SplitProfile.Piece.class);
+    }
+
+    private <R> byte[] fetch(Member member, Endpoint<R, Void> endpoint, R request) {
+        ByteBuffer data = node.rpc()
+                .exchange(member, endpoint, RpcMessage.of(request), REPORT_TIMEOUT)
+                .data();
+        byte[] json = new byte[data.remaining()];
+        data.get(json);
+        return json;
     }
 
     String id() {

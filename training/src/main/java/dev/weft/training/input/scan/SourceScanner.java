@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Runs this node's part of every scan, and keeps the result until the scan's gateway asks for it. */
 public final class SourceScanner {
     static final Endpoint<ReportRequest, Void> REPORT = new Endpoint<>("feed.report", ReportRequest.class, Void.class);
+    static final Endpoint<PieceRequest, Void> PIECE = new Endpoint<>("feed.piece", PieceRequest.class, Void.class);
     static final Endpoint<SealRequest, SealedPiece> SEAL =
             new Endpoint<>("feed.seal", SealRequest.class, SealedPiece.class);
     static final Endpoint<HoldRequest, long[]> RANKS = new Endpoint<>("holdout.ranks", HoldRequest.class, long[].class);
@@ -47,6 +48,8 @@ public final class SourceScanner {
 
     /** @param rows how many rows the query handed to this node */
     record ReportRequest(String scan, long rows) {}
+
+    record PieceRequest(String scan, int index) {}
 
     record SealRequest(String scan, Shelves.Shelf shelf, Lease lease) {}
 
@@ -70,11 +73,22 @@ public final class SourceScanner {
                     removal.getValue().close())
             .build();
 
+    /** A failed query's tasks may still open lanes, and nobody would drop again what those hold. */
+    private final Cache<String, Boolean> dropped =
+            CacheBuilder.newBuilder().maximumSize(16 * SCANS_MAX).build();
+
     public SourceScanner(Rpc rpc, Store store, Scorers scorers, Path scratch) {
         this.scorers = scorers;
         this.store = store;
         this.scratch = scratch;
         rpc.handleWithBytes(REPORT, request -> new RpcMessage<>(null, ByteBuffer.wrap(report(request.value()))));
+        rpc.handleWithBytes(
+                PIECE,
+                request -> new RpcMessage<>(
+                        null,
+                        ByteBuffer.wrap(
+                                ((SurveyCollector) share(request.value().scan()).collector())
+                                        .piece(request.value().index()))));
         rpc.handle(SEAL, this::seal);
         new CopyDealer(rpc, scan -> share(scan).shelves()).serve(rpc);
         rpc.handle(RANKS, request -> heldOut(request).ranksUpTo(request.rankMax()));
@@ -92,6 +106,7 @@ public final class SourceScanner {
                                         .ref())
                         .toArray(FileRef[]::new));
         rpc.handle(DROP, scan -> {
+            dropped.put(scan, true);
             shares.invalidate(scan);
             return null;
         });
@@ -102,6 +117,9 @@ public final class SourceScanner {
             var shelves = new Shelves(scratch);
             return new Share(collector(scan, shelves), shelves, new AtomicLong());
         });
+        if (dropped.getIfPresent(scan.id()) != null) {
+            shares.invalidate(scan.id());
+        }
         ScanLane lane = share.collector().open(columns);
         return new ScanLane() {
             @Override

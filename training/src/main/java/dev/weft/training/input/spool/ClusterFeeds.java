@@ -14,7 +14,6 @@ import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.EncodingFitter;
-import dev.weft.training.encoding.fit.SplitProfile;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
@@ -25,6 +24,7 @@ import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
+import dev.weft.training.input.scan.SurveyResult;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
@@ -93,23 +93,24 @@ public final class ClusterFeeds implements Feeds {
     public Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
         ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
         return persistently(() -> {
-            SplitProfile profile = SplitProfile.empty(roles);
-            long start = node.clock().nanos();
-            try (ScanResult scanResult =
-                    ScanResult.of(node, sourceEngine, source, new SourceScan.Survey(roles, holdout))) {
-                scanResult.forEachReport(SplitProfile.class, (_, part) -> profile.add(part));
+            try (var survey = new SurveyResult(roles)) {
+                long start = node.clock().nanos();
+                try (ScanResult scanResult =
+                        ScanResult.of(node, sourceEngine, source, new SourceScan.Survey(roles, holdout))) {
+                    survey.gather(scanResult);
+                }
+                double seconds = (node.clock().nanos() - start) / 1e9;
+                int cores = node.membership().alive().stream()
+                        .filter(Member::takesWork)
+                        .mapToInt(Member::cores)
+                        .sum();
+                Encoding encoding = new EncodingFitter(
+                                survey.profile(),
+                                options,
+                                (column, limit) -> sourceEngine.commonValues(source, roles, holdout, column, limit))
+                        .encoding(sourceEngine.storedRows(source));
+                return new Fitted(encoding, Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
             }
-            double seconds = (node.clock().nanos() - start) / 1e9;
-            int cores = node.membership().alive().stream()
-                    .filter(Member::takesWork)
-                    .mapToInt(Member::cores)
-                    .sum();
-            Encoding encoding = new EncodingFitter(
-                            profile,
-                            options,
-                            (column, limit) -> sourceEngine.commonValues(source, roles, holdout, column, limit))
-                    .encoding(sourceEngine.storedRows(source));
-            return new Fitted(encoding, Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
         });
     }
 

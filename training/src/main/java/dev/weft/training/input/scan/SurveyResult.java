@@ -1,0 +1,33 @@
+package dev.weft.training.input.scan;
+
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.encoding.fit.SplitProfile;
+
+/** The profile of a whole source on its gateway. Closing it gives back its memory. */
+public final class SurveyResult implements AutoCloseable {
+    private final SurveyMemory.Claim claim = SurveyMemory.OF_WHOLES.open();
+    private final SplitProfile profile;
+
+    public SurveyResult(ColumnRoles roles) {
+        profile = SplitProfile.empty(roles);
+    }
+
+    public void gather(ScanResult scan) {
+        scan.forEachReport(SurveyCollector.Report.class, (node, report) -> {
+            claim.cover(profile.size().plus(report.size()));
+            report.profile().ifPresent(profile::add);
+            for (int piece = 0; piece < report.pieces(); piece++) {
+                profile.add(scan.pieceOfSurvey(node, piece));
+            }
+        });
+    }
+
+    public SplitProfile profile() {
+        return profile;
+    }
+
+    @Override
+    public void close() {
+        claim.close();
+    }
+}
