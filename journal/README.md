@@ -30,6 +30,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Searching](searching.md) | How trials share a scan, and why they are ordinary jobs |
 | [Scoring](scoring.md) | How a model that fits on no node predicts, on every core, and in an expression |
 | [Inputs that change](inputs-that-change.md) | What a refit, scoring, ONNX and drift do about columns that move, lack or are derived, and what fitting wide ones takes |
+| [Honest limits of models](honest-limits-of-models.md) | Why replacing drops the published version, a night without a holdout is not judged, and scoring without a tag reads the latest |
 | [Explaining and drift](explaining-and-drift.md) | What each column adds to a prediction, and when rows count as having drifted |
 
 | Speed and memory | |

@@ -82,6 +82,16 @@ public record Job(
         static final int RIVAL = 0;
     }
 
+    /**
+     * Whether this can be the job that a version names. A version from another cluster's backup names a job of that cluster, whose id
+     * any job here may have. A model that was restored under another name has the versions of this job, from its time.
+     */
+    public boolean mayHaveMade(String model, Version version) {
+        boolean inItsTime = !version.committedAt().isBefore(terms.startedAt)
+                && ending.filter(end -> version.committedAt().isAfter(end.at)).isEmpty();
+        return inItsTime || (terms.model.equals(model) && terms.startVersion < version.number());
+    }
+
     public boolean trainsTrial() {
         return trial.filter(of -> of.number != TrialOf.RIVAL).isPresent();
     }

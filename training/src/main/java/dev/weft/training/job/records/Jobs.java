@@ -285,6 +285,15 @@ public final class Jobs {
         return transaction.build();
     }
 
+    /** The id of the job that made a version, unless there was none, or this cluster has given that id to another. */
+    public static Optional<Long> idOfMaker(Snapshot snapshot, Model model, Version version) {
+        return Optional.of(version.job())
+                .filter(id -> id != Version.NO_JOB
+                        && find(snapshot, id)
+                                .filter(job -> !job.mayHaveMade(model.name(), version))
+                                .isEmpty());
+    }
+
     static long nextId(Snapshot snapshot) {
         return snapshot.revision() + 1;
     }

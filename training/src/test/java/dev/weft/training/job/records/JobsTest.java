@@ -89,6 +89,21 @@ final class JobsTest {
     }
 
     @Test
+    void aVersionFromAnotherClusterDoesNotNameTheJobThatHasItsIdHere() {
+        RunId run = startJob();
+        Instant started = Jobs.find(now(), run.job()).orElseThrow().terms().startedAt();
+        Model restored = new Model("restored", "other", Instant.EPOCH, MODEL.definition(), MODEL.inputs());
+        Version earlier = new Version(5, started.minusSeconds(1), "bits", 2, 4, Optional.empty(), run.job(), file(1));
+        Version meanwhile = new Version(5, started.plusSeconds(1), "bits", 2, 4, Optional.empty(), run.job(), file(1));
+
+        assertThat(Jobs.idOfMaker(now(), restored, earlier)).isEmpty();
+        assertThat(Jobs.idOfMaker(now(), restored, meanwhile)).contains(run.job());
+        assertThat(Jobs.idOfMaker(now(), MODEL, earlier))
+                .as("with a slow clock")
+                .contains(run.job());
+    }
+
+    @Test
     void aVersionHasOneChild() {
         RunId run = startJob();
         commit(run, -1, 0);

@@ -16,6 +16,7 @@ import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.spi.table.TableProvider;
 import dev.weft.store.Store;
+import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
@@ -251,7 +252,7 @@ public final class ModelTables implements TableProvider {
                             recipe.model().options().learningRate(),
                             version.loss().map(Float::doubleValue).orElse(null),
                             version.bytes(),
-                            version.job() == Version.NO_JOB ? null : version.job(),
+                            Jobs.idOfMaker(snapshot, model, version).orElse(null),
                             version.heldOutLoss().map(Float::doubleValue).orElse(null),
                             version.trend().map(HoldoutTrend::bestVersion).orElse(null),
                             version.stoppedEarly(),

@@ -1,0 +1,31 @@
+# Honest limits of models
+
+A reading of 45dc9e81 named four ways in which models can lose something or answer wrongly. Each was tried. One was a bug, and three are limits.
+
+## Replacing a model drops its published version
+
+`CREATE OR REPLACE MODEL` over a published model drops all its versions, and says so in its answer. Scoring then fails until the new model is trained; it never answers from other weights.
+
+The statement asks for just that, as `DROP MODEL` does. Every job publishes, so refusing to replace a published model would refuse nearly every replacement, and break each script that rebuilds a model. Keeping the old versions under the name is what `REFIT` and `PROMOTE` do,
+and they can only because they hold the label's type and the classes' places still. A version that matters is guarded by any other tag, since the replacement is then refused.
+
+Unlike a dropped table, a dropped model cannot be brought back but from a backup. That could be built. Its price is a day of disk for every dropped model, which for a large one is several copies of all its state.
+
+## Without a holdout a bad night is published
+
+A night on flipped labels is published by a model without a holdout. Nothing shows that the night is bad: the labels are valid, their shares are as before, and the training loss falls as far as ever.
+Only rows from before, with their labels, can tell, and keeping such rows is what a holdout is.
+
+Holding rows out by default would take them from training in silence, and without an `id` it cannot keep a row's copies on one side. What can be seen without such rows is checked without them: a failed job, weights that did not move, and many skipped rows.
+The first table of [the manual's page](../docs/versions.md) names this case and its cure.
+
+## Without a tag, scoring reads an unjudged checkpoint
+
+While a job runs, `predict` without a version or a tag uses its latest checkpoint. That is the right answer for that version, and every row names it in `model_version`.
+
+One rule covers all reads of a model: without a name, they see the latest. So `m.weights`, `m.history` and `evaluate` in one statement agree, and a person can watch a job learn. If scoring alone went to `published`, an `evaluate` after
+`TRAIN ... WITH (publish = false)` would measure the old version without a word, which is a wrong answer where today there is none. Once a result has been judged bad, scoring without a name is refused. Production names `published`.
+
+## A restored model's `job_id` could name another job
+
+This was [a bug](bugs/restored-version-named-another-job.md), and is fixed.
