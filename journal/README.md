@@ -24,6 +24,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |
 | [Early stopping and schedules](early-stopping-and-schedules.md) | How the database decides by itself, alike after any failure |
 | [Published versions](published-versions.md) | How a bad night is kept out of production, and undone |
+| [Judging rare labels, and duplicates](judging-soundly.md) | How held-out rows are drawn by class, and when copies share a side |
 | [Definitions by version](definitions-by-version.md) | How versions differ in definition, and how a model is widened, refitted or promoted |
 | [Attached sources](attached-sources.md) | How a job holds still what Weft does not own |
 | [One decision to publish](one-decision-to-publish.md) | Why a version carries its own verdict, and hands it on |

@@ -34,7 +34,8 @@ final class Upgrade {
             Migration.toFormat(4, PublishingMigration::noteNextPassedOver),
             Migration.toFormat(4, PublishingMigration::handOnNextHeldOutRows),
             Migration.toFormat(4, ReplacedViews::passOnNext),
-            Migration.toFormat(5, AccountMigration::identifyNext)));
+            Migration.toFormat(5, AccountMigration::identifyNext),
+            Migration.toFormat(5, PublishingMigration::forgetNextBestLossesOfClassifiers)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

@@ -14,12 +14,14 @@ import java.util.TreeMap;
  *
  * @param columns those that a row without an id is hashed by, once the model has gained others. If there are none, all count
  * @param types by column, the SQL type in which it was first hashed. An encoding from before these has them in its reports
+ * @param together so many copies of a row without an id are on the side of the first. Each further one has a side of its own
  */
 public record Holdout(
         double share,
         long seed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columns,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> types) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> types,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long together) {
     /**
      * The salt keeps the split unrelated to the order of the examples, which comes from the same seed and the same
      * hashes.
@@ -35,12 +37,25 @@ public record Holdout(
     }
 
     public Holdout(double share, long seed) {
-        this(share, seed, List.of(), Map.of());
+        this(share, seed, List.of(), Map.of(), 0);
+    }
+
+    public Holdout keepingTogether(long copies) {
+        return new Holdout(share, seed, columns, types, copies);
+    }
+
+    public Holdout hashing(List<String> others) {
+        return new Holdout(share, seed, others, types, together);
     }
 
     /** This share and seed, for a split that begins with the given encoding. */
     public Holdout firstOf(Encoding encoding) {
-        return new Holdout(share, seed, List.of(), typesIn(encoding));
+        return new Holdout(
+                share,
+                seed,
+                List.of(),
+                typesIn(encoding),
+                encoding.holdout().map(Holdout::together).orElse(together));
     }
 
     /** An encoding's split, with its types even if it has not recorded them. */
@@ -53,7 +68,8 @@ public record Holdout(
                                 split.seed,
                                 split.columns,
                                 Maps.filterValues(
-                                        typesIn(encoding), type -> !type.equals("real") && !type.endsWith(" real)")))
+                                        typesIn(encoding), type -> !type.equals("real") && !type.endsWith(" real)")),
+                                split.together)
                         : split);
     }
 

@@ -34,7 +34,11 @@ public record RowPage(
 
     /** Turns the hash of a row's values into one that differs among its copies, if they are numbered. The first keeps it. */
     public long ofThisCopy(long content, int row) {
-        long copy = copyNumbers.isPresent() ? (long) copyNumbers.get().number(row) : 0;
+        long copy = copyOf(row);
         return copy == 0 ? content : RowHashes.combine(content, copy);
+    }
+
+    public long copyOf(int row) {
+        return copyNumbers.isPresent() ? (long) copyNumbers.get().number(row) : 0;
     }
 }

@@ -51,4 +51,10 @@ public interface Validator {
 
     /** The loss of a version on all held-out rows, which takes a scan of the whole source. */
     float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version);
+
+    /** The standard error of the difference between two versions' losses on the same drawn rows. */
+    double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef rows);
+
+    /** The same on all held-out rows, for two versions of one encoding. */
+    double errorOfGapOnAllHeldOutRows(TrainingRecipe recipe, Version version, Scorers.Subject other);
 }

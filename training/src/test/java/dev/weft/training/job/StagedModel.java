@@ -37,6 +37,7 @@ import dev.weft.training.job.records.Trial;
 import dev.weft.training.job.search.SearchDriver;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -92,6 +93,7 @@ final class StagedModel implements Validator, AutoCloseable {
     final ClusterPlanner planner = new ClusterPlanner(gateway.membership(), gateway.catalog());
     final Store store;
     final Model model;
+    volatile double errorOfGap;
     volatile Runnable whileSampling = () -> {};
     volatile Runnable whileJudging = () -> {};
     volatile Consumer<Version> whileScoring = _ -> {};
@@ -380,6 +382,16 @@ final class StagedModel implements Validator, AutoCloseable {
     public float lossOfBestConstant(Model scored, FileRef drawn) {
         whileJudging.run();
         return 1;
+    }
+
+    @Override
+    public double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef drawn) {
+        return errorOfGap;
+    }
+
+    @Override
+    public double errorOfGapOnAllHeldOutRows(TrainingRecipe recipe, Version version, Scorers.Subject other) {
+        return errorOfGap;
     }
 
     @Override

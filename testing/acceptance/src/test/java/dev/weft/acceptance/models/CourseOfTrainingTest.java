@@ -172,15 +172,15 @@ final class CourseOfTrainingTest {
     }
 
     /**
-     * Only the ten copies of a row with y = 0 and the ten of one with y = 1 have a weight. The model predicts 0, so its loss is the
-     * share of the latter among those held out, which is 0, 1/2 or 1 if copies stay together.
+     * Only the copies of a row with y = 0 and as many of one with y = 1 have a weight. The model predicts 0, so its loss is the
+     * share of the latter among those held out, which is 0, 1/2 or 1 if copies stay together. Without an id, a few would be taken for duplicates.
      */
     @Test
     void aFewCopiesAmongManySingleRowsAreDividedToo() {
-        sql.execute("""
-                CREATE TABLE few AS SELECT IF(n > 20, n, 0) AS x, IF(n <= 10, 1, 0) AS y, IF(n > 20, 0, 1) AS trust, CAST(NULL AS bigint) AS id
-                FROM TABLE(sequence(1, 40000)) t(n)""");
         for (String id : List.of("", "id = 'id',")) {
+            sql.execute("""
+                    CREATE OR REPLACE TABLE few AS SELECT IF(n > 2 * %d, n, 0) AS x, IF(n <= %<d, 1, 0) AS y, IF(n > 2 * %<d, 0, 1) AS trust, CAST(NULL AS bigint) AS id
+                    FROM TABLE(sequence(1, 40000)) t(n)""".formatted(id.isEmpty() ? 60 : 10));
             sql.execute("""
                     CREATE OR REPLACE MODEL divided WITH (label = 'y', task = 'regression', sample_weight = 'trust', holdout = 0.5, holdout_rows = 0, %s
                         validate_every = 1, standardize = false, standardize_label = false, hidden = ARRAY[], optimizer = 'sgd', learning_rate = 1e-30)

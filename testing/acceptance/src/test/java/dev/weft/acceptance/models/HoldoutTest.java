@@ -2,6 +2,7 @@ package dev.weft.acceptance.models;
 
 import static dev.weft.acceptance.models.Models.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
@@ -132,6 +133,73 @@ final class HoldoutTest {
                 .as("a sample of all the rows, against a scan of them")
                 .isEqualTo(losses.get(2));
         assertThat(losses.get(0)).as("a sample of 20").isNotEqualTo(losses.get(1));
+    }
+
+    /** A uniform sample of 2,000 has about 8 of the rare rows, and misses the loss by a third. */
+    @Test
+    void aRareClassIsDrawnOftenEnoughToBeJudgedByHoweverItsRowsAreStored() {
+        sql.execute(
+                "CREATE TABLE claims AS SELECT n AS id, sin(n) AS x, n % 251 = 0 AS claim FROM TABLE(sequence(1, 200000)) t(n)");
+        sql.execute("CREATE TABLE claims_apart WITH (partitioned_by = ARRAY['claim']) AS TABLE claims");
+        for (String holdout : List.of("0.5", "'id > 100000'")) {
+            List<Double> losses = Stream.of(
+                            "2000) AS TABLE claims", "2000) AS TABLE claims_apart", "0) AS TABLE claims")
+                    .map(rest -> {
+                        sql.execute(
+                                "CREATE OR REPLACE MODEL rare WITH (label = 'claim', id = 'id', hidden = ARRAY[], learning_rate = 0.3, holdout = %s, holdout_rows = %s"
+                                        .formatted(holdout, rest));
+                        return ((Number) row(sql, "TRAIN MODEL rare TO VERSION 60")
+                                        .get("holdout_loss"))
+                                .doubleValue();
+                    })
+                    .toList();
+            assertThat(losses.get(0)).isEqualTo(losses.get(1)).isCloseTo(losses.get(2), withinPercentage(0.5));
+        }
+    }
+
+    /** The published version gives y = x. A night that has learned a slope of 1.1 loses on one heavy row and wins on the others, or else loses on all. */
+    @Test
+    void aRiseWithinItsStandardErrorIsPublishedAndOneBeyondItIsNot() {
+        String rows =
+                "CREATE OR REPLACE TABLE doubts AS SELECT n AS id, sin(n) AS x, sin(n) * IF(n > 1000, %s, %s) AS y, IF(n = 1500, 1500, 1) AS w FROM TABLE(sequence(1, 2000)) t(n)";
+        for (int size : List.of(4096, 0)) {
+            for (String heldOutSlope : List.of("IF(n = 1500, 1, 1.13)", "1")) {
+                sql.execute(rows.formatted(heldOutSlope, "1"));
+                sql.execute("""
+                    CREATE OR REPLACE MODEL doubted WITH (label = 'y', task = 'regression', id = 'id', sample_weight = 'w', holdout = 'id > 1000', holdout_rows = %d,
+                        hidden = ARRAY[], optimizer = 'sgd', learning_rate = 0.2, batch_size = 1000) AS TABLE doubts""".formatted(size));
+                Map<String, Object> first = row(sql, "TRAIN MODEL doubted FOR 150 ITERATIONS");
+                sql.execute(rows.formatted(heldOutSlope, "1.1"));
+                Map<String, Object> second = row(sql, "TRAIN MODEL doubted FOR 150 ITERATIONS");
+
+                assertThat(((Number) second.get("holdout_loss")).doubleValue())
+                        .isGreaterThan(1.5 * ((Number) first.get("holdout_loss")).doubleValue());
+                assertThat(second).containsEntry("published", !heldOutSlope.equals("1"));
+            }
+        }
+    }
+
+    @Test
+    void duplicatesOfNoiseAreHeldOutTogetherAndSoNotPublished() {
+        String noise = "SELECT %s, sin(n * n + 0.5) > 0 AS y FROM TABLE(sequence(1, 300)) t(n), TABLE(sequence(1, %d))";
+        String numbers = "sin(n * 7919) AS a, cos(n * n * 31) AS b, sin(n * n * 17) AS c, cos(n * 104729) AS d";
+        String create = "CREATE OR REPLACE MODEL noisy WITH (label = 'y', holdout = 0.2) AS TABLE noise";
+        String categories = IntStream.of(7, 11, 13, 17)
+                .mapToObj("CAST(n * n * n / 97 %% %d AS varchar) AS c%<d"::formatted)
+                .collect(Collectors.joining(", "));
+        for (String features : List.of(numbers, categories)) {
+            for (int copiesAtFirst : List.of(10, 1)) {
+                sql.execute("CREATE OR REPLACE TABLE noise AS " + noise.formatted(features, copiesAtFirst));
+                sql.execute(create);
+                sql.execute("CREATE OR REPLACE TABLE noise AS " + noise.formatted(features, 10));
+                assertThat((String)
+                                row(sql, "TRAIN MODEL noisy FOR 200 ITERATIONS").get("not_published_because"))
+                        .contains("no better than");
+            }
+        }
+
+        sql.execute("CREATE OR REPLACE TABLE noise AS " + noise.formatted("'key ' || CAST(n AS varchar) AS k", 10));
+        assertThat(sql.rows(create).toString()).contains("the holdout divides their copies");
     }
 
     @Test

@@ -12,17 +12,20 @@ import java.util.function.IntPredicate;
  * The profiles of the rows whose ids are held out, and of all others. Rows that share an id are held out together, and with them
  * every value that only they have. An input for such a value would keep its random weights.
  */
-public record SplitProfile(SourceProfile trained, SourceProfile heldOut) {
+public record SplitProfile(SourceProfile trained, SourceProfile heldOut, AlikeRows alike) {
     /** A part of a profile that is small enough to travel: a slice of one side's vectors, or all that is no vector. */
     public record Piece(Optional<SplitProfile> rest, Optional<SourceProfile.Slice> slice, boolean heldOut) {}
 
     public static SplitProfile empty(ColumnRoles roles) {
-        return new SplitProfile(SourceProfile.empty(roles), SourceProfile.empty(roles));
+        return new SplitProfile(SourceProfile.empty(roles), SourceProfile.empty(roles), new AlikeRows());
     }
 
     public void add(RowPage page, Optional<Holdout> holdout) {
         if (holdout.isEmpty() || !trained.roles().hasId()) {
             trained.add(page, _ -> true);
+            if (holdout.isPresent() && trained.roles().hasLabel()) {
+                alike.add(page, trained.roles());
+            }
             return;
         }
         int id = trained.roles().id();
@@ -35,6 +38,7 @@ public record SplitProfile(SourceProfile trained, SourceProfile heldOut) {
     public void add(SplitProfile other) {
         trained.add(other.trained);
         heldOut.add(other.heldOut);
+        alike.add(other.alike);
     }
 
     public void add(Piece piece) {

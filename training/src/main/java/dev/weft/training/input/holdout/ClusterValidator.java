@@ -1,5 +1,6 @@
 package dev.weft.training.input.holdout;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
@@ -25,12 +26,12 @@ import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.CopyNumbering;
+import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
@@ -38,6 +39,7 @@ import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelOptions;
+import dev.weft.training.scoring.LossGap;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
@@ -52,9 +54,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Draws held-out rows into files of the store, and deals the files out to the nodes to be scored. */
@@ -64,9 +68,6 @@ public final class ClusterValidator implements Validator {
     /** Fewer rows are drawn of a source whose vectors would take more than this. */
     private static final long DRAWN_BYTES_MAX = 256L << 20;
 
-    /** A first scan looks among this many times the rows that it wants. */
-    private static final double FIRST_SCAN_SURPLUS = 2;
-
     private static final int FILES_READ_AT_ONCE = 8;
     private static final Duration SCORING_TIMEOUT = Duration.ofMinutes(30);
 
@@ -75,36 +76,37 @@ public final class ClusterValidator implements Validator {
 
     private static final Endpoint<Scoring, Total> SCORE = new Endpoint<>("holdout.score", Scoring.class, Total.class);
 
-    /** The payload of the manifest that lists the files of {@link StoredRows}. */
-    record Contents(int format, List<SourceColumn> columns) {}
+    private static final Endpoint<Comparison, LossGap> COMPARE =
+            new Endpoint<>("holdout.compare", Comparison.class, LossGap.class);
 
-    record Scoring(Scorers.Subject subject, List<SourceColumn> columns, FileRef file) {}
+    /**
+     * The payload of the manifest that lists the files of {@link StoredRows}.
+     *
+     * @param drawnBy present if rare classes were drawn more often. It has the {@linkplain LowestRows#weights weights} that make up for that
+     */
+    record Contents(
+            int format,
+            List<SourceColumn> columns,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<PredictionTarget.Classes> drawnBy) {
+        /** No feature finds a column that has no name. */
+        Contents without(List<String> features) {
+            return new Contents(
+                    format,
+                    columns.stream()
+                            .map(column -> features.stream().anyMatch(ColumnSpelling.matching(column.name()))
+                                    ? new SourceColumn("", column.type(), column.kind())
+                                    : column)
+                            .toList(),
+                    drawnBy);
+        }
+    }
+
+    record Scoring(Scorers.Subject subject, Contents contents, FileRef file) {}
+
+    record Comparison(Scoring scoring, Scorers.Subject rival) {}
 
     /** The sum of some rows' losses, each multiplied by its row's weight, and the sum of those weights. */
     record Total(ExactSum losses, ExactSum weights) {}
-
-    private record WeightedLabels(PredictionTarget target, LabelEncoder labels, Optional<SampleWeights> sampleWeights) {
-        WeightedLabels(Encoding encoding, List<SourceColumn> columns) {
-            this(
-                    encoding.target().orElseThrow(),
-                    new LabelEncoder(encoding.target().orElseThrow(), columns),
-                    encoding.sampleWeight()
-                            .filter(name ->
-                                    columns.stream().map(SourceColumn::name).anyMatch(ColumnSpelling.matching(name)))
-                            .map(_ -> new SampleWeights(encoding, columns)));
-        }
-
-        double label(StoredRows rows, int row) {
-            return labels.actual(rows.page(), row);
-        }
-
-        double weight(StoredRows rows, int row) {
-            double label = label(rows, row);
-            return (double) rows.copies()[row]
-                    * sampleWeights.map(weights -> weights.of(rows.page(), row)).orElse(1f)
-                    * (label == LabelEncoder.UNKNOWN_CLASS ? 1 : Metrics.classWeight(target, label));
-        }
-    }
 
     private final ClusterNode node;
     private final Store store;
@@ -118,7 +120,8 @@ public final class ClusterValidator implements Validator {
         this.scorers = scorers;
         this.sourceEngine = sourceEngine;
         this.dealer = new CheckDealer(node.membership());
-        node.rpc().handle(SCORE, this::scoreOnOwnThreads);
+        node.rpc().handle(SCORE, scoring -> onOwnThreads(() -> scoreHere(scoring)));
+        node.rpc().handle(COMPARE, comparison -> onOwnThreads(() -> compareHere(comparison)));
     }
 
     @Override
@@ -167,31 +170,25 @@ public final class ClusterValidator implements Validator {
                 .toList();
         Stopwatch took = Stopwatch.createStarted();
 
-        // Each node must keep all the rows that may turn out to be among the lowest, and read their vectors. Few need
-        // be, if
-        // the source is at least about as large as it was when the model was created. The sample is the same either
-        // way.
-        double heldOutRows = encoding.rows() - encoding.trainingRows();
         long seed = encoding.holdout().map(Holdout::seed).orElse(Holdout.COMMON_SEED);
-        var unbounded = new SourceScan.Hold(encoding, seed, count, Long.MAX_VALUE);
-        List<FileRef> files = drawAmong(source, unbounded.amongLowest(FIRST_SCAN_SURPLUS * count / heldOutRows), lease)
-                .or(() -> drawAmong(source, unbounded, lease))
-                .orElseThrow();
-        if (files.isEmpty()) {
+        var hold = new SourceScan.Hold(encoding, seed, count, (double) (encoding.rows() - encoding.trainingRows()));
+        LowestRows rows = LowestRows.of(hold, task -> ScanResult.of(node, sourceEngine, source, task), lease);
+        if (rows.files().isEmpty()) {
             throw new FeedException.NothingHeldOut();
         }
         LOG.info(
                 "The held-out rows of model '%s' were drawn in %s",
                 recipe.model().name(), took);
+        Optional<PredictionTarget.Classes> drawnBy = encoding.target()
+                .filter(_ -> !rows.weights().isEmpty())
+                .map(PredictionTarget.Classes.class::cast)
+                .map(classes -> new PredictionTarget.Classes(
+                        classes.column(), classes.type(), classes.values(), rows.weights()));
         return store.writeManifest(
-                        lease, CopyPlacement.upTo(3), new Manifest(files, Json.toBytes(new Contents(FORMAT, columns))))
+                        lease,
+                        CopyPlacement.upTo(3),
+                        new Manifest(rows.files(), Json.toBytes(new Contents(FORMAT, columns, drawnBy))))
                 .ref();
-    }
-
-    private Optional<List<FileRef>> drawAmong(FrozenQuery source, SourceScan.Hold hold, Lease lease) {
-        try (ScanResult scan = ScanResult.of(node, sourceEngine, source, hold)) {
-            return scan.sealLowest(hold, lease);
-        }
     }
 
     @Override
@@ -210,17 +207,10 @@ public final class ClusterValidator implements Validator {
 
     private float lossWithout(List<String> features, Model model, Version version, FileRef rows) {
         Manifest manifest = store.readManifest(rows);
-        // No feature finds a column that has no name.
-        List<SourceColumn> columns = contentsOf(manifest).columns.stream()
-                .map(column -> features.stream().anyMatch(ColumnSpelling.matching(column.name()))
-                        ? new SourceColumn("", column.type(), column.kind())
-                        : column)
-                .toList();
+        Contents contents = contentsOf(manifest).without(features);
         var subject = new Scorers.Subject(model, version);
         Stopwatch took = Stopwatch.createStarted();
-        List<Total> totals = scoreAll(manifest.children().stream()
-                .map(file -> new Scoring(subject, columns, file))
-                .toList());
+        List<Total> totals = scoreAll(manifest.children(), SCORE, file -> new Scoring(subject, contents, file));
         LOG.info("Version %d of model '%s' scored its held-out rows in %s", version.number(), model.name(), took);
         ExactSum losses = new ExactSum();
         ExactSum weights = new ExactSum();
@@ -232,6 +222,16 @@ public final class ClusterValidator implements Validator {
             throw new FeedException("Every held-out row has a weight of 0, so there is no held-out loss");
         }
         return (float) (losses.value() / weights.value());
+    }
+
+    @Override
+    public double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef rows) {
+        Manifest manifest = store.readManifest(rows);
+        Contents contents = contentsOf(manifest);
+        LossGap gap = LossGap.empty();
+        scoreAll(manifest.children(), COMPARE, file -> new Comparison(new Scoring(one, contents, file), other))
+                .forEach(gap::add);
+        return gap.standardError();
     }
 
     @Override
@@ -254,11 +254,11 @@ public final class ClusterValidator implements Validator {
 
     private void addLabels(Encoding encoding, FileRef rows, BestConstant best) {
         Manifest manifest = store.readManifest(rows);
-        List<SourceColumn> columns = contentsOf(manifest).columns;
-        var labels = new WeightedLabels(encoding, columns);
+        Contents contents = contentsOf(manifest);
+        var labels = new WeightedLabels(encoding, contents.columns, contents.drawnBy);
         for (List<FileRef> files : Lists.partition(manifest.children(), FILES_READ_AT_ONCE)) {
             FanOut.run(files, file -> {
-                StoredRows stored = StoredRows.read(columns, store.readAll(file));
+                StoredRows stored = StoredRows.read(contents.columns, store.readAll(file));
                 synchronized (best) {
                     for (int row = 0; row < stored.page().size(); row++) {
                         best.add(labels.label(stored, row), labels.weight(stored, row));
@@ -274,15 +274,18 @@ public final class ClusterValidator implements Validator {
         return contents;
     }
 
-    private List<Total> scoreAll(List<Scoring> scorings) {
-        List<Total> totals = new CopyOnWriteArrayList<>();
+    private <Q, A> List<A> scoreAll(List<FileRef> files, Endpoint<Q, A> endpoint, Function<FileRef, Q> request) {
+        List<A> totals = new CopyOnWriteArrayList<>();
         AtomicLong lastAnswer = new AtomicLong(node.clock().nanos());
         try (var _ = ProgressWatch.follow(() -> new ProgressWatch.Reading(
                 Math.min(node.clock().nanos(), lastAnswer.get() + USUAL_SILENCE_MAX.toNanos()),
                 "the nodes that score the held-out rows",
                 false))) {
-            dealer.deal(scorings, (scorer, scoring) -> {
-                totals.add(scoreOn(scorer, scoring));
+            dealer.deal(files, (scorer, file) -> {
+                totals.add(scoreOn(
+                        scorer,
+                        file,
+                        member -> node.rpc().call(member, endpoint, request.apply(file), SCORING_TIMEOUT)));
                 lastAnswer.set(node.clock().nanos());
             });
         }
@@ -290,20 +293,20 @@ public final class ClusterValidator implements Validator {
     }
 
     /** The file's holders stand in for a node that cannot be reached. */
-    private Total scoreOn(Optional<Member> scorer, Scoring scoring) {
-        List<Member> nodes = Stream.concat(scorer.stream(), store.holders(scoring.file).stream())
+    private <A> A scoreOn(Optional<Member> scorer, FileRef file, Function<Member, A> call) {
+        List<Member> nodes = Stream.concat(scorer.stream(), store.holders(file).stream())
                 .distinct()
                 .toList();
         try {
-            return HolderCalls.onFirst(node, nodes, member -> node.rpc().call(member, SCORE, scoring, SCORING_TIMEOUT));
+            return HolderCalls.onFirst(node, nodes, call);
         } catch (RemoteFailure e) {
             throw e.is(EncodingException.class) ? new EncodingException(e.getMessage()) : e;
         }
     }
 
-    private Total scoreOnOwnThreads(Scoring scoring) throws InterruptedException {
+    private <A> A onOwnThreads(Callable<A> work) throws InterruptedException {
         try {
-            return scorers.threads().submit(() -> scoreHere(scoring)).get();
+            return scorers.threads().submit(work).get();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof ModelException refusal && Loans.isForNow(refusal)) {
                 throw new CheckDealer.NodeIsFull(refusal);
@@ -314,24 +317,64 @@ public final class ClusterValidator implements Validator {
     }
 
     private Total scoreHere(Scoring scoring) {
-        Scorer scorer = scorers.of(scoring.subject);
-        PredictionTarget target = scorer.target().orElseThrow();
-        StoredRows rows = StoredRows.read(scoring.columns, store.readAll(scoring.file));
-        var labels = new WeightedLabels(scorer.encoding(), scoring.columns);
-        double quantile = scoring.subject.model().options().quantile();
+        StoredRows rows = StoredRows.read(scoring.contents.columns, store.readAll(scoring.file));
+        WeightedLabels labels = labelsFor(scoring.subject, scoring.contents);
+        double[] losses = losses(scoring.subject, scoring.contents, rows);
         Total total = new Total(new ExactSum(), new ExactSum());
-        var features = FeaturesAtHand.of(scorer.encoding(), scoring.columns, rows.page());
+        for (int row = 0; row < losses.length; row++) {
+            total.losses.addProduct(losses[row], labels.weight(rows, row));
+            total.weights.add(labels.weight(rows, row));
+        }
+        return total;
+    }
+
+    private LossGap compareHere(Comparison comparison) {
+        Scoring scoring = comparison.scoring;
+        StoredRows rows = StoredRows.read(scoring.contents.columns, store.readAll(scoring.file));
+        WeightedLabels labels = labelsFor(scoring.subject, scoring.contents);
+        double[] own = losses(scoring.subject, scoring.contents, rows);
+        double[] ofRival = losses(comparison.rival, scoring.contents, rows);
+        LossGap gap = LossGap.empty();
+        for (int row = 0; row < own.length; row++) {
+            gap.add(own[row] - ofRival[row], labels.weight(rows, row));
+        }
+        return gap;
+    }
+
+    private WeightedLabels labelsFor(Scorers.Subject subject, Contents contents) {
+        return new WeightedLabels(scorers.of(subject).encoding(), contents.columns, contents.drawnBy);
+    }
+
+    private double[] losses(Scorers.Subject subject, Contents contents, StoredRows rows) {
+        Scorer scorer = scorers.of(subject);
+        PredictionTarget target = scorer.target().orElseThrow();
+        var labels = new LabelEncoder(scorer.encoding().target().orElseThrow(), contents.columns);
+        double quantile = subject.model().options().quantile();
+        double[] losses = new double[rows.page().size()];
+        var features = FeaturesAtHand.of(scorer.encoding(), contents.columns, rows.page());
         scorer.score(new FeatureEncoder(scorer.encoding(), features.columns()), features.page(), (row, prediction) -> {
-            double weight = labels.weight(rows, row);
-            double label = labels.label(rows, row);
+            double label = labels.actual(rows.page(), row);
             // A version from before a class was added gives that no probability.
-            double loss = label == LabelEncoder.UNKNOWN_CLASS
+            losses[row] = label == LabelEncoder.UNKNOWN_CLASS
                     ? Metrics.lossOf(target, quantile, 0, new double[1])
                     : Metrics.lossOf(target, quantile, label, prediction);
-            total.losses.addProduct(loss, weight);
-            total.weights.add(weight);
         });
-        return total;
+        return losses;
+    }
+
+    @Override
+    public double errorOfGapOnAllHeldOutRows(TrainingRecipe recipe, Version version, Scorers.Subject other) {
+        Encoding encoding = recipe.model().encoding(store);
+        var task = new SourceScan.Compare(
+                new Scorers.Subject(recipe.model(), version),
+                other,
+                encoding.columns(),
+                CopyNumbering.forSides(encoding));
+        LossGap gap = LossGap.empty();
+        try (ScanResult scan = ScanResult.of(node, sourceEngine, heldOutSource(recipe), task)) {
+            scan.forEachReport(LossGap.class, (_, part) -> gap.add(part));
+        }
+        return gap.standardError();
     }
 
     @Override

@@ -95,7 +95,7 @@ public record PredictionCheck(ClusterNode node, Store store, Scorers scorers, So
                 Math.clamp(VECTOR_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, ROWS));
         List<FileRef> files;
         try (ScanResult scan = ScanResult.of(node, sourceEngine, source, sample)) {
-            files = scan.sealLowest(sample, lease).orElseThrow();
+            files = scan.sealLowest(sample, lease);
         }
         var gaps = new DoubleSummaryStatistics();
         for (FileRef file : files) {

@@ -13,17 +13,20 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Keeps the rows of lowest rank that this node sees. A row's rank is a seeded hash of its values, so the lowest
+ * Keeps the rows of lowest rank that this node sees, of all and of each class. A row's rank is a seeded hash of its values, so the lowest
  * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Copies are
  * numbered, and so have ranks of their own. The values wait in a temporary file.
  */
@@ -37,20 +40,69 @@ final class HoldoutCollector implements ScanCollector {
 
     private static final class Kept {
         ScratchExtent extent;
+        int stratum;
         long copies;
     }
 
-    private final SourceScan.Lowest task;
+    /** @param drawn how many rows of each stratum the files have */
+    record Sealed(List<FileRef> files, long[] drawn) {}
 
-    /** By rank, and then by digest, since different rows can share a rank. */
-    private final NavigableMap<Long, Map<Long, Kept>> kept = new TreeMap<>();
+    /** At most so many ranks. Each has its rows by their digests, since different rows can share a rank. */
+    private static final class Podium {
+        final NavigableMap<Long, Map<Long, Kept>> rows = new TreeMap<>();
+        final int places;
+        volatile long rankMax = Long.MAX_VALUE;
+
+        Podium(int places) {
+            this.places = places;
+        }
+
+        boolean wants(long rank) {
+            return places > 0 && rank <= rankMax;
+        }
+
+        Optional<Kept> find(long rank, long digest) {
+            return Optional.ofNullable(rows.get(rank)).map(alike -> alike.get(digest));
+        }
+
+        void offer(long rank, long digest, Kept row) {
+            if (wants(rank)) {
+                rows.computeIfAbsent(rank, _ -> HashMap.newHashMap(1)).put(digest, row);
+            }
+            if (rows.size() > places) {
+                rows.pollLastEntry();
+                rankMax = rows.lastKey();
+            }
+        }
+
+        long[] ranksUpTo(long bound) {
+            return Longs.toArray(rows.headMap(bound, true).keySet());
+        }
+
+        Stream<Kept> upTo(long bound) {
+            return rows.headMap(bound, true).values().stream().flatMap(alike -> alike.values().stream());
+        }
+    }
+
+    private final SourceScan.Lowest task;
+    private final Podium all;
+    private final List<Podium> byStratum;
+    private final long[] seen;
+    private long seenOfAll;
+
+    /** See {@link LowestRanks#complete}. */
+    private final long[] complete;
 
     private final TemporaryFile values;
-    private volatile long rankMax;
 
     HoldoutCollector(SourceScan.Lowest task, Path temporary) {
         this.task = task;
-        this.rankMax = task.rankMax();
+        all = new Podium(task.rows());
+        byStratum = Stream.generate(() -> new Podium(task.rowsOfEachStratum()))
+                .limit(task.strata())
+                .toList();
+        seen = new long[task.strata()];
+        complete = LowestRanks.none(task).complete();
         values = new TemporaryFile(temporary);
     }
 
@@ -72,8 +124,8 @@ final class HoldoutCollector implements ScanCollector {
             long[] contents = RowHashes.ofEach(page);
             for (int row = 0; row < page.size(); row++) {
                 long rank = (RowHashes.combine(SALT, contents[row]) >>> 1) + (wanted[row] ? Long.MIN_VALUE : 0);
-                if (rank <= rankMax) {
-                    keep(rank, StoredRows.write(columns, page, row));
+                if (all.wants(rank)) {
+                    keep(rank, 0, StoredRows.write(columns, page, row));
                 }
             }
         };
@@ -93,31 +145,56 @@ final class HoldoutCollector implements ScanCollector {
         ExampleReader examples = new ExampleReader(hold.encoding(), columns);
         long salt = RowHashes.combine(SALT, hold.seed());
         return page -> {
-            long[] contents = RowHashes.ofEach(page);
-            for (int row = 0; row < page.size(); row++) {
-                long rank = RowHashes.combine(salt, page.ofThisCopy(contents[row], row));
-                if (rank <= rankMax && examples.isHeldOut(page, row)) {
-                    keep(rank, StoredRows.write(columns, page, row));
+            long[] ranks = RowHashes.ofEach(page);
+            int[] heldOut = IntStream.range(0, page.size())
+                    .filter(row -> examples.isHeldOut(page, row))
+                    .toArray();
+            int[] strata = new int[page.size()];
+            for (int row : heldOut) {
+                ranks[row] = RowHashes.combine(salt, page.ofThisCopy(ranks[row], row));
+                strata[row] = hold.strata() == 1 ? 0 : (int) examples.label(page, row);
+            }
+            for (int row : notPassedOver(hold, heldOut, ranks, strata)) {
+                if (all.wants(ranks[row]) || byStratum.get(strata[row]).wants(ranks[row])) {
+                    keep(ranks[row], strata[row], StoredRows.write(columns, page, row));
                 }
             }
         };
     }
 
-    private void keep(long rank, byte[] row) {
-        keep(rank, RowHashes.digest(ByteBuffer.wrap(row)), row);
-    }
-
-    private synchronized void keep(long rank, long digest, byte[] row) {
-        kept.computeIfAbsent(rank, _ -> HashMap.newHashMap(1)).computeIfAbsent(digest, _ -> append(row)).copies++;
-        if (kept.size() > task.rows()) {
-            kept.pollLastEntry();
-            rankMax = kept.lastKey();
+    /** Counts some rows, and returns those that the guess at the source leaves a chance. */
+    private synchronized int[] notPassedOver(SourceScan.Hold hold, int[] rows, long[] ranks, int[] strata) {
+        Arrays.stream(rows).forEach(row -> seen[strata[row]]++);
+        seenOfAll += rows.length;
+        long[] bounds = new long[seen.length];
+        Arrays.setAll(bounds, stratum -> hold.rankMax(stratum, seen[stratum], seenOfAll));
+        IntStream.Builder left = IntStream.builder();
+        for (int row : rows) {
+            if (ranks[row] <= bounds[strata[row]]) {
+                left.add(row);
+            } else {
+                complete[strata[row]] = Math.min(complete[strata[row]], ranks[row] - 1);
+            }
         }
+        return left.build().toArray();
     }
 
-    private Kept append(byte[] row) {
+    private void keep(long rank, int stratum, byte[] row) {
+        keep(rank, stratum, RowHashes.digest(ByteBuffer.wrap(row)), row, 1);
+    }
+
+    private synchronized void keep(long rank, int stratum, long digest, byte[] row, long copies) {
+        Podium own = byStratum.get(stratum);
+        Kept kept = all.find(rank, digest).or(() -> own.find(rank, digest)).orElseGet(() -> append(stratum, row));
+        kept.copies += copies;
+        all.offer(rank, digest, kept);
+        own.offer(rank, digest, kept);
+    }
+
+    private Kept append(int stratum, byte[] row) {
         try {
             Kept place = new Kept();
+            place.stratum = stratum;
             place.extent = ScratchExtent.of(values.size(), ByteBuffer.wrap(row));
             values.write(values.size(), ByteBuffer.wrap(row));
             return place;
@@ -132,15 +209,24 @@ final class HoldoutCollector implements ScanCollector {
         return Json.toBytes(true);
     }
 
-    synchronized long[] ranksUpTo(long bound) {
-        return Longs.toArray(kept.headMap(bound, true).keySet());
+    synchronized LowestRanks ranksUpTo(RankBounds bounds) {
+        long[][] ofStrata = new long[seen.length][];
+        Arrays.setAll(ofStrata, stratum -> byStratum.get(stratum).ranksUpTo(bounds.byStratum()[stratum]));
+        return new LowestRanks(all.ranksUpTo(bounds.all()), ofStrata, seen, complete);
     }
 
-    synchronized List<FileRef> seal(long bound, Function<ByteBuffer, FileRef> writeFile) throws IOException {
+    private List<Kept> upTo(RankBounds bounds) {
+        Stream<Kept> ofStrata = IntStream.range(0, seen.length)
+                .boxed()
+                .flatMap(stratum -> byStratum.get(stratum).upTo(bounds.byStratum()[stratum]));
+        return Stream.concat(all.upTo(bounds.all()), ofStrata).distinct().toList();
+    }
+
+    synchronized Sealed seal(RankBounds bounds, Function<ByteBuffer, FileRef> writeFile) throws IOException {
         List<FileRef> files = new ArrayList<>();
-        List<Kept> rows = kept.headMap(bound, true).values().stream()
-                .flatMap(alike -> alike.values().stream())
-                .toList();
+        List<Kept> rows = upTo(bounds);
+        long[] drawn = new long[seen.length];
+        rows.forEach(row -> drawn[row.stratum] += row.copies);
         for (int first = 0, next = 0; first < rows.size(); first = next) {
             int bytes = 0;
             while (next < rows.size() && next - first < FILE_ROWS_MAX && bytes < FILE_BYTES_MAX) {
@@ -148,7 +234,7 @@ final class HoldoutCollector implements ScanCollector {
             }
             files.add(writeFile.apply(read(rows.subList(first, next), ByteBuffer.allocate(bytes))));
         }
-        return files;
+        return new Sealed(files, drawn);
     }
 
     private ByteBuffer read(List<Kept> rows, ByteBuffer into) throws IOException {

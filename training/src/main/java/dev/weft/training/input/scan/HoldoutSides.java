@@ -57,7 +57,8 @@ final class HoldoutSides {
         for (int column : hashed) {
             content = RowHashes.combine(content, page.sideHash(column, row));
         }
-        boolean heldOut = holdout.takes(page.ofThisCopy(content, row));
+        boolean heldOut =
+                holdout.takes(page.copyOf(row) < holdout.together() ? content : page.ofThisCopy(content, row));
         if (!exactHashes && heldOut != holdout.takes(content)) {
             throw refusal("with all copies of a row on one side");
         }

@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -106,40 +105,41 @@ public final class ScanResult implements AutoCloseable {
         return List.copyOf(pieces);
     }
 
-    /**
-     * Has the nodes of a {@link SourceScan.Lowest} put the rows of the lowest ranks among them all in the store. They are asked
-     * a few at a time, and each only for the ranks that can still be among the lowest, so little travels however many there are.
-     *
-     * @return nothing if the scan passed over rows that turn out to be needed
-     */
-    public Optional<List<FileRef>> sealLowest(SourceScan.Lowest hold, Lease lease) {
-        int count = hold.rows();
+    /** Asks the nodes a few at a time, and each only for the ranks that can still be among the lowest, so little travels however many there are. */
+    LowestRanks lowestRanks(SourceScan.Lowest task) {
         // A report also shows that its node has neither lost rows nor seen any twice.
         forEachReport(Boolean.class, (_, _) -> {});
-        long[] lowest = {};
-        long rankMax = hold.rankMax();
+        LowestRanks lowest = LowestRanks.none(task);
         for (List<String> nodes : Iterables.partition(rowsByNode.keySet(), NODES_ASKED_AT_ONCE)) {
-            List<long[]> ranks = new CopyOnWriteArrayList<>(List.of(lowest));
-            var request = new SourceScanner.HoldRequest(scan, rankMax, lease);
+            List<LowestRanks> ranks = new CopyOnWriteArrayList<>();
+            var request = new SourceScanner.RanksRequest(scan, lowest.candidates(task));
             onEach(nodes, member -> ranks.add(node.rpc().call(member, SourceScanner.RANKS, request, REPORT_TIMEOUT)));
-            lowest = ranks.stream()
-                    .flatMapToLong(Arrays::stream)
-                    .sorted()
-                    .distinct()
-                    .limit(count)
-                    .toArray();
-            rankMax = lowest.length == count ? lowest[count - 1] : rankMax;
+            lowest = ranks.stream().reduce(lowest, (some, more) -> some.plus(more, task));
         }
-        if (lowest.length < count && hold.rankMax() < Long.MAX_VALUE) {
-            return Optional.empty();
-        }
-        List<FileRef> files = new CopyOnWriteArrayList<>();
-        var request = new SourceScanner.HoldRequest(scan, rankMax, lease);
+        return lowest;
+    }
+
+    /** Has the nodes put the rows of the lowest ranks among them all in the store. */
+    public List<FileRef> sealLowest(SourceScan.Sample sample, Lease lease) {
+        return sealLowest(sample, lowestRanks(sample), lease).files();
+    }
+
+    LowestRows sealLowest(SourceScan.Lowest task, LowestRanks ranks, Lease lease) {
+        List<HoldoutCollector.Sealed> parts = new CopyOnWriteArrayList<>();
+        var request = new SourceScanner.HoldRequest(scan, ranks.sample(task), lease);
         onEach(
                 rowsByNode.keySet(),
-                member -> files.addAll(
-                        List.of(node.rpc().call(member, SourceScanner.SEAL_HELD_OUT, request, SEAL_TIMEOUT))));
-        return Optional.of(List.copyOf(files));
+                member -> parts.add(node.rpc().call(member, SourceScanner.SEAL_HELD_OUT, request, SEAL_TIMEOUT)));
+        List<FileRef> files =
+                parts.stream().flatMap(part -> part.files().stream()).toList();
+        long[] drawn = new long[task.strata()];
+        Arrays.setAll(
+                drawn,
+                stratum ->
+                        parts.stream().mapToLong(part -> part.drawn()[stratum]).sum());
+        return ranks.isUniform(task)
+                ? new LowestRows(files, List.of())
+                : LowestRows.weighted(files, ranks.seen(), drawn);
     }
 
     /**

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.order.Window;
@@ -27,6 +28,7 @@ public record SourceScan(String id, Task task) {
         @Type(Draw.class),
         @Type(Gather.class),
         @Type(Validate.class),
+        @Type(SourceScan.Compare.class),
         @Type(SourceScan.Census.class),
         @Type(SourceScan.Sample.class),
         @Type(SourceScan.Hold.class)
@@ -161,8 +163,14 @@ public record SourceScan(String id, Task task) {
     public sealed interface Lowest extends Task {
         int rows();
 
-        /** Rows of a higher rank are passed over. */
-        long rankMax();
+        default int strata() {
+            return 1;
+        }
+
+        /** So many of each stratum's lowest are among the rows, however rare it is. Together they are at most a quarter of those. */
+        default int rowsOfEachStratum() {
+            return strata() == 1 ? 0 : rows() / 4 / strata();
+        }
     }
 
     /**
@@ -171,10 +179,6 @@ public record SourceScan(String id, Task task) {
      * @param wanted by column, the categories and terms whose rows come before all others
      */
     public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows) implements Lowest {
-        @Override
-        public long rankMax() {
-            return Long.MAX_VALUE;
-        }
 
         @Override
         public boolean encodesFewRows() {
@@ -182,11 +186,47 @@ public record SourceScan(String id, Task task) {
         }
     }
 
-    /** Keeps a sample of at most so many held-out rows. */
-    public record Hold(Encoding encoding, long seed, int rows, long rankMax) implements Lowest {
-        /** Looks only at a share of all ranks, or at all of them if the share is 1 or more. */
-        public Hold amongLowest(double share) {
-            return new Hold(encoding, seed, rows, (long) ((2 * share - 1) * 0x1p63));
+    /**
+     * Keeps a sample of at most so many held-out rows, in which each class has its part. Each node must keep all the rows that may turn out
+     * to be among the lowest, and read their vectors. Few need be, if it is known how many there are.
+     *
+     * @param expectedRows how many are held out
+     * @param ofClasses how many of those each class has. There are none until a scan has counted them
+     * @param surplus a scan looks among this many times the rows that it wants
+     */
+    public record Hold(
+            Encoding encoding, long seed, int rows, double expectedRows, List<Long> ofClasses, double surplus)
+            implements Lowest {
+        /** So many more are looked at, since a few rows can be far from where they are expected. */
+        private static final int SPARE_ROWS = 10;
+
+        public Hold(Encoding encoding, long seed, int rows, double expectedRows) {
+            this(encoding, seed, rows, expectedRows, List.of(), 2);
+        }
+
+        Hold knowing(List<Long> counted) {
+            return new Hold(
+                    encoding,
+                    seed,
+                    rows,
+                    (double) counted.stream().mapToLong(Long::longValue).sum(),
+                    counted,
+                    2 * surplus);
+        }
+
+        @Override
+        public int strata() {
+            return encoding.target().orElse(null) instanceof PredictionTarget.Classes classes ? classes.width() : 1;
+        }
+
+        /** The highest rank that is looked at in a class, of which a node has seen so many rows among so many. */
+        long rankMax(int stratum, long seen, long among) {
+            // A class is taken for rarer than it looks, since one node's rows need not be like the others.
+            double ofClass = ofClasses.isEmpty()
+                    ? expectedRows * Math.max(0, seen - 3 * Math.sqrt((double) seen)) / among / 2
+                    : ofClasses.get(stratum);
+            double forClass = rowsOfEachStratum() == 0 ? 0 : (rowsOfEachStratum() + SPARE_ROWS) / ofClass;
+            return (long) ((2 * surplus * Math.max((rows + SPARE_ROWS) / expectedRows, forClass) - 1) * 0x1p63);
         }
 
         @Override
@@ -207,6 +247,11 @@ public record SourceScan(String id, Task task) {
 
     /** Scores the held-out rows. */
     public record Validate(Scorers.Subject subject, List<String> columns, Optional<CopyNumbering> numbering)
+            implements Task {}
+
+    /** Scores the held-out rows with two versions. */
+    public record Compare(
+            Scorers.Subject subject, Scorers.Subject rival, List<String> columns, Optional<CopyNumbering> numbering)
             implements Task {}
 
     /** What is spooled of a row. */

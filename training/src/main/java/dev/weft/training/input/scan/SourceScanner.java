@@ -8,7 +8,6 @@ import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.CopyPlacement;
-import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
@@ -30,9 +29,10 @@ public final class SourceScanner {
     static final Endpoint<PieceRequest, Void> PIECE = new Endpoint<>("feed.piece", PieceRequest.class, Void.class);
     static final Endpoint<SealRequest, SealedPiece> SEAL =
             new Endpoint<>("feed.seal", SealRequest.class, SealedPiece.class);
-    static final Endpoint<HoldRequest, long[]> RANKS = new Endpoint<>("holdout.ranks", HoldRequest.class, long[].class);
-    static final Endpoint<HoldRequest, FileRef[]> SEAL_HELD_OUT =
-            new Endpoint<>("holdout.seal", HoldRequest.class, FileRef[].class);
+    static final Endpoint<RanksRequest, LowestRanks> RANKS =
+            new Endpoint<>("holdout.ranks", RanksRequest.class, LowestRanks.class);
+    static final Endpoint<HoldRequest, HoldoutCollector.Sealed> SEAL_HELD_OUT =
+            new Endpoint<>("holdout.seal", HoldRequest.class, HoldoutCollector.Sealed.class);
     static final Endpoint<String, Void> DROP = new Endpoint<>("feed.drop", String.class, Void.class);
 
     /**
@@ -53,7 +53,9 @@ public final class SourceScanner {
 
     record SealRequest(String scan, Shelves.Shelf shelf, Lease lease) {}
 
-    record HoldRequest(String scan, long rankMax, Lease lease) {}
+    record RanksRequest(String scan, RankBounds bounds) {}
+
+    record HoldRequest(String scan, RankBounds bounds, Lease lease) {}
 
     private record Share(ScanCollector collector, Shelves shelves, AtomicLong rows) {
         void close() {
@@ -91,20 +93,19 @@ public final class SourceScanner {
                                         .piece(request.value().index()))));
         rpc.handle(SEAL, this::seal);
         new CopyDealer(rpc, scan -> share(scan).shelves()).serve(rpc);
-        rpc.handle(RANKS, request -> heldOut(request).ranksUpTo(request.rankMax()));
+        rpc.handle(RANKS, request -> heldOut(request.scan()).ranksUpTo(request.bounds()));
         rpc.handle(
                 SEAL_HELD_OUT,
-                request -> heldOut(request)
+                request -> heldOut(request.scan())
                         .seal(
-                                request.rankMax(),
+                                request.bounds(),
                                 bytes -> store.write(
                                                 request.lease(),
                                                 CopyPlacement.upTo(3)
                                                         .byKey(ThreadLocalRandom.current()
                                                                 .nextLong()),
                                                 bytes)
-                                        .ref())
-                        .toArray(FileRef[]::new));
+                                        .ref()));
         rpc.handle(DROP, scan -> {
             dropped.put(scan, true);
             shares.invalidate(scan);
@@ -139,6 +140,7 @@ public final class SourceScanner {
         return switch (scan.task()) {
             case SourceScan.Survey survey -> new SurveyCollector(survey);
             case SourceScan.Validate validate -> new ValidateCollector(validate, scorers);
+            case SourceScan.Compare compare -> new CompareCollector(compare, scorers);
             case SourceScan.Census census -> new CensusCollector(census);
             case SourceScan.Lowest hold -> new HoldoutCollector(hold, scratch.resolve("holdout-" + UUID.randomUUID()));
             case SourceScan.Count count -> new CountCollector(count);
@@ -166,8 +168,8 @@ public final class SourceScanner {
         }
     }
 
-    private HoldoutCollector heldOut(HoldRequest request) {
-        return (HoldoutCollector) share(request.scan()).collector();
+    private HoldoutCollector heldOut(String scan) {
+        return (HoldoutCollector) share(scan).collector();
     }
 
     private Share share(String scan) {

@@ -109,7 +109,10 @@ public final class ClusterFeeds implements Feeds {
                                 options,
                                 (column, limit) -> sourceEngine.commonValues(source, roles, holdout, column, limit))
                         .encoding(sourceEngine.storedRows(source));
-                return new Fitted(encoding, Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
+                return new Fitted(
+                        holdout.map(split -> survey.profile().alike().split(encoding, split))
+                                .orElse(encoding),
+                        Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
             }
         });
     }

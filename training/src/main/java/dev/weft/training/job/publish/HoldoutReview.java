@@ -1,5 +1,6 @@
 package dev.weft.training.job.publish;
 
+import com.google.common.base.Suppliers;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -10,6 +11,7 @@ import dev.weft.training.job.records.HoldoutVerdict;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.Standing;
@@ -21,6 +23,7 @@ import io.airlift.log.Logger;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -41,8 +44,17 @@ final class HoldoutReview {
     /** A constant that moves halfway to other labels loses a quarter of what the whole way costs, and this is a quarter of the default margin. */
     private static final double LABELS_DIFFER_BY = 0.005;
 
-    /** The losses of two versions on the same rows. */
-    private record Losses(float ofResult, float ofRival) {}
+    /**
+     * The losses of two versions on the same rows.
+     *
+     * @param error the standard error of their difference, which takes scoring both again
+     */
+    private record Losses(float ofResult, float ofRival, Supplier<Double> error) {
+        /** Whether chance can account for a rise by so much. */
+        boolean leaveInDoubt(double rise) {
+            return Double.isFinite(rise) && rise <= error.get();
+        }
+    }
 
     private final Store store;
     private final Validator validator;
@@ -97,7 +109,7 @@ final class HoldoutReview {
                 Stream.concat(own.stream(), published.stream()).distinct().toList()) {
             Optional<Losses> losses = DamageProbe.whatIsLost(rival, store).isPresent()
                     ? againstRecordOf(rival, result)
-                    : Optional.of(new Losses(lossTonight(result, tonight), lossOfRival(rival, tonight)));
+                    : Optional.of(lossesTonight(result, rival, tonight));
             if (losses.isEmpty()) {
                 return nothingToCompareWith(rival, result);
             }
@@ -202,18 +214,17 @@ final class HoldoutReview {
                             losses,
                             compare(
                                     result,
-                                    losses.ofResult,
                                     published,
-                                    losses.ofRival,
+                                    losses,
                                     "the held-out rows kept with the published version, whose weights are lost")))
                     .orElseGet(() -> nothingToCompareWith(published, result));
         }
-        var losses = new Losses(lossTonight(result, tonight), lossOfRival(published, tonight));
+        Losses losses = lossesTonight(result, published, tonight);
         return concluded(
                 result,
                 published,
                 losses,
-                compare(result, losses.ofResult, published, losses.ofRival, "tonight's held-out rows")
+                compare(result, published, losses, "tonight's held-out rows")
                         .or(() -> compareOnEarlierRows(result, published, losses.ofRival)));
     }
 
@@ -229,7 +240,10 @@ final class HoldoutReview {
                 .filter(_ -> measuredAlike)
                 .flatMap(recorded -> validator
                         .rowsKeptWith(lost, earlier, lease)
-                        .map(rows -> new Losses(loss(result, rows), recorded)));
+                        // An older release may have drawn other rows than are drawn now in place of lost ones.
+                        .filter(rows -> earlier.source().isOfThisRelease()
+                                || rows.equals(lost.heldOut().orElseThrow().rows()))
+                        .map(rows -> new Losses(loss(result, rows), recorded, () -> 0.0)));
     }
 
     private static HoldoutVerdict nothingToCompareWith(Version lost, Version result) {
@@ -242,7 +256,9 @@ final class HoldoutReview {
     private HoldoutVerdict concluded(Version result, Version published, Losses losses, Optional<String> objection) {
         float decline = published.standing().declineAfter(losses.ofRival, losses.ofResult);
         return objection
-                .or(() -> losses.ofResult > losses.ofRival ? objectionToDecline(result, decline) : Optional.empty())
+                .or(() -> objectionToDecline(result, decline)
+                        .filter(_ -> losses.ofResult > losses.ofRival
+                                && !losses.leaveInDoubt(losses.ofResult - losses.ofResult / (1 + decline))))
                 .map(reason -> withheld(result.judged(standing -> standing.withDecline(0)), reason))
                 .orElseGet(() -> new HoldoutVerdict(
                         Optional.of(result.judged(standing -> standing.withDecline(decline))), Optional.empty()));
@@ -255,7 +271,14 @@ final class HoldoutReview {
         if (scansAllRows()
                 && !published.standing().refitted()
                 && earlier.source().hasSameTablesAs(recipe.source())) {
-            return compare(result, lossOfAllRows(earlier, result), published, lossOfAllRows(earlier, published), which);
+            return compare(
+                    result,
+                    published,
+                    new Losses(
+                            lossOfAllRows(earlier, result),
+                            lossOfAllRows(earlier, published),
+                            () -> errorOnAllRows(earlier, result, published)),
+                    which);
         }
         Optional<FileRef> kept = validator.rowsKeptWith(published, earlier, lease);
         if (kept.isEmpty()) {
@@ -265,7 +288,11 @@ final class HoldoutReview {
         }
         float publishedThen = loss(published, kept.get());
         float resultThen = loss(result, kept.get());
-        return compare(result, resultThen, published, publishedThen, which)
+        return compare(
+                        result,
+                        published,
+                        new Losses(resultThen, publishedThen, () -> error(result, published, kept.get())),
+                        which)
                 .filter(_ -> feedsResult(kept.get(), published)
                         || !doesAsWellTonight(publishedThen, publishedTonight, result)
                         || labelsHaveShifted(kept.get(), result)
@@ -298,9 +325,29 @@ final class HoldoutReview {
                                 model, result.heldOut().orElseThrow().rows());
     }
 
+    private Losses lossesTonight(Version result, Version rival, FileRef tonight) {
+        float onTheSame = lossTonight(rival, tonight);
+        float ofRival = lossOfRival(rival, onTheSame);
+        Supplier<Double> error =
+                () -> scansAllRows() ? errorOnAllRows(recipe, result, rival) : error(result, rival, tonight);
+        return new Losses(
+                lossTonight(result, tonight),
+                ofRival,
+                ofRival == onTheSame ? Suppliers.memoize(error::get) : () -> 0.0);
+    }
+
+    private double error(Version result, Version rival, FileRef rows) {
+        return validator.errorOfGap(
+                new Scorers.Subject(definedFor(result), result), new Scorers.Subject(definedFor(rival), rival), rows);
+    }
+
+    private double errorOnAllRows(TrainingRecipe ofTheRows, Version result, Version rival) {
+        return validator.errorOfGapOnAllHeldOutRows(
+                ofTheRows.withModel(definedFor(result)), result, new Scorers.Subject(definedFor(rival), rival));
+    }
+
     /** Tonight's rows have passed the model's TRANSFORM. Where they mislead a version that has another, that gets a sample of its own. */
-    private float lossOfRival(Version rival, FileRef tonight) {
-        float loss = lossTonight(rival, tonight);
+    private float lossOfRival(Version rival, float loss) {
         if (!derivesOtherwise(definedFor(rival))) {
             return loss;
         }
@@ -346,9 +393,13 @@ final class HoldoutReview {
                         margin));
     }
 
-    private Optional<String> compare(Version result, float loss, Version published, float publishedLoss, String rows) {
+    private Optional<String> compare(Version result, Version published, Losses losses, String rows) {
+        float loss = losses.ofResult;
+        float publishedLoss = losses.ofRival;
         double margin = model.options().publishing().margin();
-        if (loss <= publishedLoss * (1 + margin) || (Float.isFinite(loss) && !Float.isFinite(publishedLoss))) {
+        if (loss <= publishedLoss * (1 + margin)
+                || (Float.isFinite(loss) && !Float.isFinite(publishedLoss))
+                || losses.leaveInDoubt(loss - publishedLoss)) {
             return Optional.empty();
         }
         return Optional.of(String.format(

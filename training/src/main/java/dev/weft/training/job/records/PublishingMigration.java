@@ -14,6 +14,7 @@ import dev.weft.training.version.VersionEdit;
 import dev.weft.training.version.Versions;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The steps of the migration for what publishing and early stopping go by. */
@@ -111,14 +112,31 @@ public final class PublishingMigration {
      * compared with the best so far, and so counts as the best whatever its loss.
      */
     public static void forgetNextBestLosses(Transaction.Builder change) {
-        Snapshot snapshot = change.snapshot();
-        Models.all(snapshot).stream()
-                .filter(model -> !model.options().classWeights().isEmpty()
+        forgetNextBestLosses(
+                change,
+                model -> !model.options().classWeights().isEmpty()
                         || (model.options().seed() != Holdout.COMMON_SEED
                                 && model.options()
                                         .validation()
                                         .flatMap(ValidationOptions::condition)
-                                        .isPresent()))
+                                        .isPresent()));
+    }
+
+    /** Up to format 4, held-out rows were drawn without regard to their classes, so a classifier's next check may score others. */
+    public static void forgetNextBestLossesOfClassifiers(Transaction.Builder change) {
+        forgetNextBestLosses(
+                change,
+                model -> model.inputs().labelWidth() > 1
+                        && model.options()
+                                .validation()
+                                .filter(checks -> !checks.scansForEachCheck())
+                                .isPresent());
+    }
+
+    private static void forgetNextBestLosses(Transaction.Builder change, Predicate<Model> measuredOtherwise) {
+        Snapshot snapshot = change.snapshot();
+        Models.all(snapshot).stream()
+                .filter(measuredOtherwise)
                 .flatMap(model -> Versions.all(snapshot, model).stream()
                         .filter(version -> version.trend()
                                 .filter(trend -> !trend.equals(trend.withoutBestLoss()))

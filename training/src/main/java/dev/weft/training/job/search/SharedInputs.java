@@ -15,6 +15,7 @@ import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Searches;
 import dev.weft.training.model.Model;
+import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.TrainingRecipe;
@@ -148,6 +149,16 @@ final class SharedInputs implements AutoCloseable {
         @Override
         public float lossOfBestConstant(Model model, FileRef drawn) {
             return validator.lossOfBestConstant(model, drawn);
+        }
+
+        @Override
+        public double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef drawn) {
+            return validator.errorOfGap(one, other, drawn);
+        }
+
+        @Override
+        public double errorOfGapOnAllHeldOutRows(TrainingRecipe recipe, Version version, Scorers.Subject other) {
+            return validator.errorOfGapOnAllHeldOutRows(recipe, version, other);
         }
 
         @Override

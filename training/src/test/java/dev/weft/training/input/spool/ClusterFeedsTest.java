@@ -9,6 +9,7 @@ import dev.weft.store.OpenLease;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FeedSpec;
@@ -216,10 +217,12 @@ final class ClusterFeedsTest {
     void heldOutRowsThatComeBackDamagedDuringTheScanAreNotStored() {
         start(4 * BATCH, row -> row);
         table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "holdout-", 2);
-        var hold = new SourceScan.Hold(spec.encoding(), 7, 4 * BATCH, Long.MAX_VALUE);
-        try (ScanResult scan = ScanResult.of(cluster.nodes.getFirst(), table, spec.source(), hold);
-                OpenLease open = cluster.stores.getFirst().openLease("held-out rows")) {
-            assertThatThrownBy(() -> scan.sealLowest(hold, open.lease()))
+        var hold = new SourceScan.Hold(spec.encoding(), 7, 4 * BATCH, 0);
+        try (OpenLease open = cluster.stores.getFirst().openLease("held-out rows")) {
+            assertThatThrownBy(() -> LowestRows.of(
+                            hold,
+                            task -> ScanResult.of(cluster.nodes.getFirst(), table, spec.source(), task),
+                            open.lease()))
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContaining("came back damaged");
         }

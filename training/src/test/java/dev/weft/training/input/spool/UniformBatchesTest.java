@@ -17,6 +17,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FeedSpec;
@@ -172,7 +173,7 @@ final class UniformBatchesTest {
         start(source.values);
         Encoding encoding = spec.encoding().holdingOut(Optional.of(new Holdout(0.2, 7)));
         int count = 5000;
-        int[] sample = heldOut(new SourceScan.Hold(encoding, 7, count, Long.MAX_VALUE));
+        int[] sample = heldOut(new SourceScan.Hold(encoding, 7, count, 0));
         assertThat(sample).hasSize(count);
         Stats different = differentRows(shuffled(source), count);
         assertThat((double) Arrays.stream(sample).distinct().count())
@@ -183,7 +184,7 @@ final class UniformBatchesTest {
                     .isCloseTo(share, within(TOLERANCE * Math.sqrt(share * (1 - share) / count)));
         }
 
-        int[] held = heldOut(new SourceScan.Hold(encoding, 7, ROWS, Long.MAX_VALUE));
+        int[] held = heldOut(new SourceScan.Hold(encoding, 7, ROWS, 0));
         int[] fed = Arrays.copyOf(
                 cluster.read(new FeedSpec(spec.source(), encoding, 7, BATCH), 1, PASS, PASS), ROWS - held.length);
         assertThat(Arrays.equals(sorted(Ints.concat(fed, held)), sorted(source.rows())))
@@ -194,9 +195,12 @@ final class UniformBatchesTest {
     private int[] heldOut(SourceScan.Hold hold) {
         Store store = cluster.stores.getFirst();
         IntStream.Builder values = IntStream.builder();
-        try (ScanResult scan = ScanResult.of(cluster.nodes.getFirst(), table, spec.source(), hold);
-                OpenLease open = store.openLease("held-out rows")) {
-            for (FileRef file : scan.sealLowest(hold, open.lease()).orElseThrow()) {
+        try (OpenLease open = store.openLease("held-out rows")) {
+            for (FileRef file : LowestRows.of(
+                            hold,
+                            task -> ScanResult.of(cluster.nodes.getFirst(), table, spec.source(), task),
+                            open.lease())
+                    .files()) {
                 StoredRows rows = StoredRows.read(table.columns(spec.source()), store.readAll(file));
                 for (int row = 0; row < rows.page().size(); row++) {
                     assertThat(rows.copies()[row]).isEqualTo(1);

@@ -245,8 +245,7 @@ record ChangingStatements(
             notes.accept("holdout: may be split anew, since it is not known whether %s derived as before"
                     .formatted(id.isPresent() ? "the ids are" : "all columns are"));
         }
-        return next.holdingOut(
-                Optional.of(new Holdout(split.share(), split.seed(), stays ? deciding : List.of(), split.types())));
+        return next.holdingOut(Optional.of(split.hashing(stays ? deciding : List.of())));
     }
 
     /** The options that name keys, without the columns that the query no longer has. */

@@ -11,6 +11,7 @@ import dev.weft.store.UnreadableFileException;
 import dev.weft.tensor.SplitMix;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
+import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -75,6 +76,16 @@ public record ToyValidator(Store store) implements Validator {
     public float lossOfBestConstant(Model model, FileRef rows) {
         read(rows);
         return LOSS_OF_A_CONSTANT;
+    }
+
+    @Override
+    public double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef drawn) {
+        return 0;
+    }
+
+    @Override
+    public double errorOfGapOnAllHeldOutRows(TrainingRecipe recipe, Version version, Scorers.Subject other) {
+        return 0;
     }
 
     @Override

@@ -1,0 +1,48 @@
+# Judging rare labels, and duplicates
+
+Two faults let the holdout give a wrong verdict. With a label of 0.4%, [better nights were withheld](bugs/rare-label-withheld-a-better-night.md), since 4,096 uniform rows hold about 16 positives.
+And without an `id`, [noise in ten copies was published](bugs/duplicates-lay-on-both-sides-of-a-holdout.md), since every held-out row had been trained on nine times.
+
+## Drawing by class
+
+| Option | Verdict |
+|---|---|
+| More rows by default | 512 positives would take 128,000 rows, and each check would cost 31 times as much |
+| Equal parts for all classes | It changes every classifier's sample, and wastes rows where there are many classes |
+| The standard error alone | It stops the wrong verdicts, but leaves the gate nearly blind, and early stopping as noisy as it was |
+| **A quarter of the rows is reserved, in equal parts; the lowest ranks of all fill the sample up** | Chosen |
+
+A class that has its part in the uniform sample changes nothing, so a label of more than an eighth keeps the sample that it had, with no weights. Otherwise each class's weight is its held-out rows over its drawn ones.
+The scan counts those exactly. The weights are stored with the rows, by the classes' names, so rows that are kept with an old version still score rightly after a refit has added classes.
+
+A scan passes over high ranks so as to read few vectors, and for a rare class that needs its size, which no encoding records. Each node therefore estimates it from what it has seen, takes half of a low estimate, and reports
+the lowest rank that it passed over. If that turns out to be needed, the scan is repeated with the exact counts. The guess so decides the time, and never the sample. A table that is partitioned by its label can cost that second scan.
+
+## The standard error
+
+Two versions are scored on the same rows, so the error of their difference is far smaller than that of either loss. `LossGap` has it from five exact sums, in which a row counts once however much it weighs.
+It takes scoring both again, and with `holdout_rows = 0` one more scan, so it is computed only for a night that would otherwise be withheld. The rule for declines that add up asks for it too: a rise of 10% that the
+first rule lets pass as chance would otherwise be withheld by the second. The formula ignores the strata, and so errs a little towards doubt. A lost version, or one that is scored on rows of its own, has no pairs, and is judged by the margin alone.
+
+Early stopping keeps its rule, with no standard error, so a plateau stops as it did. A classifier's best loss from an older release was measured on other rows, and the upgrade forgets it.
+
+## Duplicates
+
+Equal rows are either separate observations, such as 3,000 late shipments of one carrier, or one observation stored again. [Keeping the first kind together](bugs/holdout-took-all-copies-of-a-row.md) gives a carrier a risk of 0 or 1. Dividing the second kind leaks.
+
+| Option | Verdict |
+|---|---|
+| Hash the features alone | No leak, but a tenth of ten carriers is never trained on, and the model is then no better than a constant |
+| Keep the sides, and judge only rows that have no copy in training | With ten copies and a tenth held out, one row in 10¹⁰ is left |
+| Copies go in blocks of 32, for all models | Cells of twenty honest rows lose one label whole, which is the old fault again |
+| Decide in each job | [Rows then change sides](bugs/copies-change-sides-when-other-rows-repeat.md) |
+| **Decide once, from how the labels of equal rows behave; only a row's first copies stay together** | Chosen |
+
+Duplicates never disagree on the label, and separate observations disagree about as often as any two rows. `AlikeRows` keeps the 1,024 sets of equal features with the lowest hashes, and compares the two rates. A source in which rows hardly repeat
+is taken for the second kind, since the usual way for copies to arrive is a load that ran twice. Copies beyond the 32nd, or beyond four times what was usual, are still divided, so a column that later becomes a constant does little harm.
+Our first rule asked only whether labels disagree. A few chance meetings among 300 rows of four categories then made it divide all later duplicates, and noise was published with a loss of 0.077. It now asks that only if a tenth of the rows repeat.
+
+**What cannot be told.** If a row is one key and its label never varies, a table of facts and duplicated noise are the same data. Held out together, the facts could not be learned. The copies are divided, and `CREATE MODEL` warns.
+Fewer than 64 different rows are divided too, as are copies whose `id` is NULL.
+
+**Existing models keep their sides.** Bringing their copies together would hold out rows that they were trained on, so the leak would stay, and the promise about sides would go. The changelog says to create such a model again.
