@@ -706,6 +706,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A grant on a restored copy opened the models of its original](restored-copy-passed-for-its-original.md) |  | fixed |
 | HOLE | [A restored view or model ran as a later user of its owner's name](restored-view-ran-as-a-later-user.md) | V6 | fixed |
 | HOLE | [After a whole restore, a dropped user's view ran as his namesake](whole-restore-let-a-view-run-as-a-namesake.md) | D205 | fixed |
+| WRONG | [The standard lists of rights were empty](standard-lists-of-rights-were-empty.md) | A204 | fixed |
 | HOLE | [After a REVOKE, a model's owner could list its batches again by dropping his own view](revoked-owner-listed-batches-by-dropping-a-view.md) |  | fixed |
 | HOLE | [After a REVOKE, a model's owner could read its keys and inputs again by changing his own view](revoked-owner-read-keys-by-dropping-a-view.md) |  | fixed |
 | HOLE | [A revoked owner read his model's keys in an old transaction, once he had replaced the model](revoked-owner-read-keys-in-an-old-transaction.md) |  | fixed |

@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -13,9 +14,24 @@ import java.util.Set;
  *
  * @param table its quoted name within an attached catalog. The source then has the lineage of the catalog and the edition of the table
  * @param through the views around it
+ * @param place formats before 5 recorded none
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record Reading(SourceId source, Optional<String> table, Set<View> through) {
+public record Reading(SourceId source, Optional<String> table, Set<View> through, Optional<Place> place) {
+    /**
+     * Where a stored table or view stood when it was read, and whose it was. Both outlast it, and are the same for a table that a
+     * nightly run builds anew.
+     *
+     * @param name a digest
+     * @param owners digests of the accounts that owned it and its schema
+     */
+    public record Place(String name, List<String> owners) {
+        public Place {
+            Objects.requireNonNull(name);
+            owners = List.copyOf(owners);
+        }
+    }
+
     /**
      * @param lentAs a digest of the view's name, if it ran with its definer's rights
      * @param definer a digest of that user's name, if it is known
@@ -40,7 +56,7 @@ public record Reading(SourceId source, Optional<String> table, Set<View> through
     }
 
     public static Reading of(SourceId source, Set<View> through) {
-        return new Reading(source, Optional.empty(), through);
+        return new Reading(source, Optional.empty(), through, Optional.empty());
     }
 
     public Set<SourceId> views() {
@@ -53,6 +69,7 @@ public record Reading(SourceId source, Optional<String> table, Set<View> through
                 table,
                 through.stream()
                         .map(view -> view.withId(view.id.inUnknownEdition()))
-                        .collect(toImmutableSet()));
+                        .collect(toImmutableSet()),
+                place);
     }
 }

@@ -11,6 +11,7 @@ import com.google.inject.multibindings.OptionalBinder;
 import com.google.inject.util.Modules;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.spi.Extension;
+import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Logins;
 import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
@@ -49,6 +50,7 @@ import dev.weft.sql.trino.guard.EndpointFilter;
 import dev.weft.sql.trino.guard.HostFilter;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.sql.trino.guard.RestrictedQueries;
+import dev.weft.sql.trino.guard.SystemRights;
 import dev.weft.sql.trino.heap.GuardedFunctions;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.internal.GatewayQueries;
@@ -115,6 +117,8 @@ import io.trino.execution.warnings.WarningCollectorModule;
 import io.trino.memory.ClusterMemoryManager;
 import io.trino.metadata.FunctionManager;
 import io.trino.metadata.InternalFunctionBundle;
+import io.trino.metadata.Metadata;
+import io.trino.metadata.SystemSecurityMetadata;
 import io.trino.node.InternalNodeManager;
 import io.trino.node.WorkerInternalNodeManager;
 import io.trino.security.AccessControlModule;
@@ -276,6 +280,10 @@ final class TrinoModules {
         binder.bind(NodeSelectorFactory.class)
                 .to(WarmNodeSelector.Factory.class)
                 .in(Singleton.class);
+        OptionalBinder.newOptionalBinder(binder, SystemSecurityMetadata.class)
+                .setBinding()
+                .toInstance(new SystemRights(
+                        new Access(node.catalog(), listenerSettings.passwords()), binder.getProvider(Metadata.class)));
         binder.bind(QuerySessionSupplier.class).in(Singleton.class);
         OptionalBinder.newOptionalBinder(binder, SessionSupplier.class)
                 .setBinding()

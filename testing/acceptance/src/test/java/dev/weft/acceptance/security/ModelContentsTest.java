@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Crosses every way to see what a model knows of its source with every way in which that source can change. Ann owns the models, and Eve may
- * read them. In a statement, {@code #} stands for the name of the case, and the administrator sends it unless it begins with a user's name.
+ * read them. After each change Eve also tries with a grant of {@code INSPECT}, and as a member of a role to which the model was handed. In a statement, {@code #} stands for the name of the case, and the administrator sends it unless it begins with a user's name.
  */
 final class ModelContentsTest {
     /** Each is refused, or gives no row, unless the source is open to its user. */
@@ -42,6 +43,9 @@ final class ModelContentsTest {
             "CREATE OR REPLACE MODEL clone_by_@ CLONE of_#",
             "SELECT 1 FROM system.models WHERE model = 'of_#' AND rows_fitted IS NOT NULL",
             "SELECT 1 FROM system.jobs WHERE model = 'of_#' AND source_rows IS NOT NULL");
+
+    /** Those of them that a grant of {@code INSPECT} opens. */
+    private static final Pattern INSPECTED = Pattern.compile("\\.input|drift|source_rows");
 
     /** It needs more than the others do, since it reads the source as it was. */
     private static final String BATCH = "SELECT 1 FROM TABLE(training_batch('of_#', 1))";
@@ -74,7 +78,9 @@ final class ModelContentsTest {
         Path backup = Distribution.sourceRoot().resolve("testing/acceptance/src/test/rights/backup-of-377fade0.tar.gz");
         Command.run("tar", "-xzf", backup.toString(), "--no-same-owner", "-C", folder.toString())
                 .orThrow();
-        run("backup", "weft restore FOLDER");
+        run(
+                "backup",
+                "weft restore FOLDER; CREATE ROLE anns_team; GRANT anns_team TO ann; CREATE ROLE eves_team; GRANT eves_team TO eve");
         List.of("ann", "eve").forEach(name -> USERS.put(name, cluster.connect(0, name, passwordOf(name), "")));
     }
 
@@ -144,6 +150,30 @@ final class ModelContentsTest {
                 "CREATE CATALOG # USING " + connector
                         + " WITH (location = 'FOLDER/first'); LAKE_TABLE; GRANT SELECT ON CATALOG # TO ann, eve");
         train(name, "#.main.t");
+        run(name, changes);
+        check(name, ownerSees, readerSees, WAYS);
+    }
+
+    /** Ann's role gets the model while it may read the source, and so counts as its owner does. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            team_kept     | true  | true  | ann: TRAIN MODEL of_# FOR 1 ITERATION
+            team_revoked  | false | true  | REVOKE SELECT ON #.v FROM anns_team
+            team_replaced | true  | false | CREATE OR REPLACE TABLE #.t AS TABLE samples; ann: TRAIN MODEL of_# FOR 1 ITERATION
+            team_view     | false | false | REFIT; CREATE VIEW #.w AS SELECT * FROM #.v WHERE id < 20; ALTER VIEW #.w SET AUTHORIZATION anns_team; \
+                                            REVOKE SELECT ON #.v FROM anns_team, eve
+            team_restored | true  | true  | weft backup FOLDER; DROP MODEL of_#; weft restore FOLDER --model of_#; GRANT SELECT, SCORE ON MODEL of_# TO eve; \
+                                            ann: TRAIN MODEL of_# FOR 1 ITERATION
+            """)
+    void theSourceOfARolesModelChanges(String name, boolean ownerSees, boolean readerSees, String changes)
+            throws Exception {
+        run(
+                name,
+                "CREATE SCHEMA #; CREATE TABLE #.t AS TABLE samples; CREATE VIEW #.v AS TABLE #.t; GRANT SELECT ON #.v TO anns_team, eve");
+        train(name, "#.v");
+        run(
+                name,
+                "GRANT SELECT ON samples TO anns_team; ann: ALTER MODEL of_# SET AUTHORIZATION anns_team; GRANT SELECT, SCORE ON MODEL of_# TO eve");
         run(name, changes);
         check(name, ownerSees, readerSees, WAYS);
     }
@@ -231,31 +261,47 @@ final class ModelContentsTest {
     }
 
     private static void check(String name, boolean ownerSees, boolean readerSees, List<String> ways) throws Exception {
-        for (String user : List.of("ann", "eve")) {
-            boolean expected = user.equals("ann") ? ownerSees : readerSees;
-            Map<String, Boolean> seen = new TreeMap<>();
-            ways.forEach(way -> seen.put(way, shows(user, name, way)));
-            for (String format : List.of("safetensors", "onnx")) {
-                int status = cluster.http(
-                                "https",
-                                cluster.port(0),
-                                "GET",
-                                "/weft/models/v1/%s?model=of_%s".formatted(format, name),
-                                signedInAs(user))
-                        .statusCode();
-                assertThat(status).isIn(200, 403);
-                seen.put(format, status == 200);
-            }
-            if (!expected) {
-                seen.put(BATCH, shows(user, name, BATCH));
-            }
-            if (user.equals("eve")) {
-                List.of("SHOW CREATE MODEL of_#", "EXPLAIN (TYPE LOGICAL) TRAIN MODEL of_# FOR 1 ITERATION")
-                        .forEach(way -> seen.put(way, shows(user, name, way)));
-            }
-            assertThat(seen).as("what %s sees", user).doesNotContainValue(!expected);
+        assertThat(seenBy("ann", name, ways, ownerSees)).as("what ann sees").doesNotContainValue(!ownerSees);
+        List<String> ofAReader = Stream.concat(
+                        ways.stream(),
+                        Stream.of("SHOW CREATE MODEL of_#", "EXPLAIN (TYPE LOGICAL) TRAIN MODEL of_# FOR 1 ITERATION"))
+                .toList();
+        assertThat(seenBy("eve", name, ofAReader, readerSees))
+                .as("what eve sees")
+                .doesNotContainValue(!readerSees);
+        if (!readerSees) {
+            run(name, "GRANT INSPECT ON MODEL of_# TO eve");
+            assertThat(seenBy("eve", name, ofAReader, false))
+                    .allSatisfy((way, seen) -> assertThat(seen)
+                            .as("%s, with INSPECT", way)
+                            .isEqualTo(INSPECTED.matcher(way).find()));
+            run(name, "REVOKE INSPECT ON MODEL of_# FROM eve; ALTER MODEL of_# SET AUTHORIZATION eves_team");
+            assertThat(seenBy("eve", name, ways, false))
+                    .as("what eve sees after a handover")
+                    .doesNotContainValue(true);
         }
         run(name, "DROP MODEL of_#; DROP MODEL IF EXISTS clone_by_ann; DROP MODEL IF EXISTS clone_by_eve");
+    }
+
+    private static Map<String, Boolean> seenBy(String user, String name, List<String> ways, boolean expected)
+            throws Exception {
+        Map<String, Boolean> seen = new TreeMap<>();
+        ways.forEach(way -> seen.put(way, shows(user, name, way)));
+        for (String format : List.of("safetensors", "onnx")) {
+            int status = cluster.http(
+                            "https",
+                            cluster.port(0),
+                            "GET",
+                            "/weft/models/v1/%s?model=of_%s".formatted(format, name),
+                            signedInAs(user))
+                    .statusCode();
+            assertThat(status).isIn(200, 403);
+            seen.put(format, status == 200);
+        }
+        if (!expected) {
+            seen.put(BATCH, shows(user, name, BATCH));
+        }
+        return seen;
     }
 
     private static boolean shows(String user, String name, String way) {

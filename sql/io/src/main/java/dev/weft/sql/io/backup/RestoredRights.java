@@ -47,7 +47,9 @@ record RestoredRights(Snapshot now, Snapshot backup, boolean ownBackup) {
                     now.revision(),
                     Map.of(),
                     Optional.empty(),
-                    old.identity().map(identity -> Lineages.ofRestored(identity, now))));
+                    old.identity().map(identity -> Lineages.ofRestored(identity, now)),
+                    old.inherited(),
+                    Map.of()));
         }
         if (record.key().startsWith(Models.PREFIX)) {
             Model model = Json.read(record.json(), Model.class);

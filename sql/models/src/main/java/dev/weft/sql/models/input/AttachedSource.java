@@ -39,6 +39,7 @@ public record AttachedSource(Map<String, Map<String, String>> pins, List<QueryCo
     }
 
     FrozenTables pinning(FrozenTables tables) {
-        return new FrozenTables(tables.records(), tables.versions(), tables.rows(), tables.roots(), pins);
+        return new FrozenTables(
+                tables.records(), tables.versions(), tables.rows(), tables.roots(), pins, tables.roles());
     }
 }

@@ -77,7 +77,7 @@ final class SourceFreezer {
                 (key, json) -> Tables.isRelationKey(key)
                         ? Json.read(json, Relation.class).content()
                         : json);
-        var bare = new FrozenTables(records, Map.of(), 0, List.of(), tables.attached());
+        var bare = new FrozenTables(records, Map.of(), 0, List.of(), tables.attached(), tables.roles());
         return Hashing.sha256().hashUnencodedChars(Json.write(bare)).toString();
     }
 }

@@ -103,7 +103,7 @@ final class DefiningStatements {
                 create.query().text(),
                 context.catalog(),
                 context.schema(),
-                context.session().getUser(),
+                ownerOf(create.model(), context),
                 context.session().getTimeZoneKey().getId(),
                 context.session().getLocale().toLanguageTag());
         ModelDefinition definition = ModelDefinition.of(
@@ -135,7 +135,7 @@ final class DefiningStatements {
                     Instant.now(),
                     withAffordableChecks(sized.fittedTo(encoding), create, encoding),
                     sources.countingAllRows(inputs, encoding, definition, frozen));
-            Model model = limits.plan(source.user(), () -> {
+            Model model = limits.plan(context.session().getUser(), () -> {
                 check(written, create.program());
                 return create.options().containsKey("precision") ? written : written.withDefaultPrecision();
             });
@@ -199,7 +199,7 @@ final class DefiningStatements {
                 ? original
                 : original.goingOnFrom(definedFor(before, original, clone.version()));
         ModelDefinition definition =
-                base.definition().ownedBy(context.session().getUser()).altered(clone.options());
+                base.definition().ownedBy(ownerOf(clone.model(), context)).altered(clone.options());
         Model model = new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, base.inputs());
         limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
         Snapshot decidedAt = versions.clone(
@@ -256,6 +256,11 @@ final class DefiningStatements {
         }
     }
 
+    private static String ownerOf(String model, Context context) {
+        return Rights.nextOwner(
+                context.scope().snapshot(), Models.key(model), context.session().getUser());
+    }
+
     private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
         Rights.claimAfresh(
                 change, Models.key(model.name()), model.definition().source().user(), seen);
@@ -280,7 +285,7 @@ final class DefiningStatements {
         }
         if (existing.isPresent() && ifExists == IfExists.REPLACE) {
             Jobs.requireIdle(Transaction.on(snapshot), existing.get());
-            new Replacement(snapshot, existing.get()).check(context.session().getUser());
+            new Replacement(snapshot, existing.get()).check(ownerOf(name, context));
         }
         return existing.isEmpty() || ifExists == IfExists.REPLACE;
     }

@@ -6,7 +6,9 @@ import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.scoring.EngineServices;
+import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.syntax.Excerpt;
+import dev.weft.sql.spi.syntax.Tokens;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
@@ -20,6 +22,7 @@ import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Versions;
 import io.trino.spi.Location;
+import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
@@ -114,6 +117,15 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
      * scoring could not repeat them.
      */
     private void requireRowByRow(String selectList, ModelDefinition definition, Snapshot snapshot) {
+        var tokens = new Tokens(selectList);
+        while (tokens.peek().kind() != Tokens.Kind.END) {
+            if (tokens.next().text().equalsIgnoreCase(FrozenTables.ROLES_FUNCTION)
+                    && tokens.peek().is("(")) {
+                throw new TrinoException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "Scoring could not repeat current_groups(); call it in the query");
+            }
+        }
         Function<SourceQuery, List<ColumnMetadata>> columnsOf = query -> engine.queries()
                 .describe(SourceStatements.of(query, Instant.now()).at(snapshot))
                 .columns();

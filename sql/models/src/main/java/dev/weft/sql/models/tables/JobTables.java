@@ -139,7 +139,7 @@ public final class JobTables implements SystemTables {
                                         : JobRow.ended(job),
                                 () -> permissions.seesSourceOf(job)),
                         Optional.of(job),
-                        permissions::seesSourceOf))
+                        permissions::seesInputsOf))
                 .toList();
     }
 

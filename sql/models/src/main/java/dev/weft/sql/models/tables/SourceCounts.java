@@ -35,9 +35,9 @@ public final class SourceCounts {
         return Stream.concat(columns.stream(), COLUMNS.stream()).toList();
     }
 
-    /** Completes a row. The counts are NULL until the job has committed an iteration, and for a user who may not see its source. */
-    public static List<Object> after(List<Object> row, Optional<Job> job, Predicate<Job> seesSource) {
-        List<Object> counts = job.filter(found -> found.counts().isPresent() && seesSource.test(found))
+    /** Completes a row. The counts are NULL until the job has committed an iteration, and for a user who may not see its model's inputs. */
+    public static List<Object> after(List<Object> row, Optional<Job> job, Predicate<Job> seesInputs) {
+        List<Object> counts = job.filter(found -> found.counts().isPresent() && seesInputs.test(found))
                 .flatMap(Job::counts)
                 .map(SourceCounts::values)
                 .orElseGet(() -> Collections.nCopies(COLUMNS.size(), null));

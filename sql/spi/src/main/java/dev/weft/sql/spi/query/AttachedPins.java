@@ -58,7 +58,7 @@ public final class AttachedPins {
         Map<String, Long> versions = new HashMap<>(stored.versions());
         tables.forEach((name, pin) -> versions.put(name, pin.version()));
         long rows = tables.values().stream().mapToLong(Pin::rows).sum();
-        return new FrozenTables(stored.records(), versions, stored.rows() + rows, stored.roots(), used);
+        return new FrozenTables(stored.records(), versions, stored.rows() + rows, stored.roots(), used, stored.roles());
     }
 
     /** What {@link OfCatalog#identify} was told of a table or a view, or an empty text. */

@@ -19,11 +19,13 @@ import dev.weft.sql.tables.access.syntax.AccessStatement.ChangeRoles;
 import dev.weft.sql.tables.access.syntax.AccessStatement.CreateRole;
 import dev.weft.sql.tables.access.syntax.AccessStatement.CreateUser;
 import dev.weft.sql.tables.access.syntax.AccessStatement.Drop;
+import dev.weft.sql.tables.access.syntax.AccessStatement.SetOwner;
 import dev.weft.sql.tables.access.syntax.AccessStatement.ShowAccounts;
 import dev.weft.sql.tables.access.syntax.AccessStatement.ShowGrants;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditEvent;
 import dev.weft.sql.tables.audit.AuditStream;
@@ -31,12 +33,18 @@ import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.training.model.Models;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.type.ArrayType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -70,23 +78,32 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             }
 
             @Override
+            public boolean isUpdate() {
+                return statement instanceof Drop || statement instanceof SetOwner;
+            }
+
+            @Override
             public List<List<Object>> run(Context context) {
                 // The statement is parsed again, since only now is the client's schema known.
                 AccessStatement resolved = AccessParser.parse(sql, context.catalog(), context.schema())
                         .orElseThrow();
                 if (onlyReads()) {
-                    return execute(resolved, context.scope());
+                    return execute(resolved, context);
                 }
+                List<List<Object>> rows;
                 try {
-                    execute(resolved, context.scope());
+                    rows = execute(resolved, context);
                 } catch (TrinoException e) {
                     if (e.getErrorCode().equals(WeftError.OUTCOME_UNKNOWN.toErrorCode())) {
                         recordChange(resolved, sql, context, "unknown");
                     }
                     throw e;
                 }
-                recordChange(resolved, sql, context, "finished");
-                return List.of();
+                // A handover has recorded itself.
+                if (!(resolved instanceof SetOwner)) {
+                    recordChange(resolved, sql, context, "finished");
+                }
+                return rows;
             }
         });
     }
@@ -111,6 +128,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         List<String> names = switch (statement) {
             case ShowAccounts show -> List.of(show.kind() == Account.Kind.USER ? "user" : "role", "roles");
             case ShowGrants _ -> List.of("object", "grantee", "privilege");
+            case Drop _, SetOwner _ -> List.of("object", "owner", "note");
             default -> List.of();
         };
         return names.stream()
@@ -118,7 +136,8 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                 .toList();
     }
 
-    private List<List<Object>> execute(AccessStatement statement, StatementScope scope) {
+    private List<List<Object>> execute(AccessStatement statement, Command.Context context) {
+        StatementScope scope = context.scope();
         switch (statement) {
             case ShowAccounts show -> {
                 return AccessListings.accounts(access.permissions(scope), show.kind());
@@ -136,19 +155,74 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                 create(scope, "create roles", Account.bare(create.name(), Account.Kind.ROLE), create.ifNotExists());
             case AlterUser alter -> update(scope, (permissions, change) -> setPassword(permissions, change, alter));
             case Drop drop -> {
-                administer(scope, "drop users or roles", change -> drop(change, drop));
-                try {
-                    forget(drop.name());
-                } catch (ClusterException | TrinoException _) {
-                    // The account is gone. What is left of its grants has no effect, and goes before the name is
-                    // reused.
-                }
+                return drop(drop, context);
+            }
+            case SetOwner set -> {
+                return handOver(List.of(set.object()), set.owner(), context);
             }
             case ChangeRoles roles -> administer(scope, "grant or revoke roles", change -> changeRoles(change, roles));
             case ChangePrivileges grant ->
                 update(scope, (permissions, change) -> changePrivileges(permissions, change, grant));
         }
         return List.of();
+    }
+
+    /** Lists what the account owned. An heir gets that first, so that a statement which breaks off can be sent again. */
+    private List<List<Object>> drop(Drop drop, Command.Context context) {
+        String action = "drop users or roles";
+        Permissions giver = access.permissions(context.scope());
+        giver.requireAdministrator(action);
+        Transaction.Builder trial = Transaction.on(giver.snapshot());
+        drop(trial, drop);
+        if (trial.build().writesNothing()) {
+            return List.of();
+        }
+        List<List<Object>> rows = new ArrayList<>();
+        drop.heir().ifPresent(heir -> {
+            Handover.checkReceiver(giver, trial, heir);
+            Permissions.require(!heir.equals(drop.name()), "give anything to the account that is being dropped");
+            rows.addAll(handOver(AccessListings.ownedBy(giver.snapshot(), drop.name()), heir, context));
+        });
+        Snapshot last = administer(context.scope(), action, change -> drop(change, drop));
+        AccessListings.ownedBy(last, drop.name())
+                .forEach(object -> rows.add(Arrays.asList(
+                        object.toString(), null, "It stays; ALTER ... SET AUTHORIZATION gives it an owner")));
+        try {
+            forget(drop.name());
+        } catch (ClusterException | TrinoException _) {
+            // The account is gone. What is left of its grants has no effect, and goes before the name is reused.
+        }
+        return rows;
+    }
+
+    private List<List<Object>> handOver(List<Securable> objects, String receiver, Command.Context context) {
+        Permissions giver = access.permissions(context.scope());
+        List<Handover> handovers = objects.stream()
+                .map(object -> Handover.judged(access, giver, object, receiver))
+                .toList();
+        try {
+            for (Handover handover : handovers) {
+                update(context.scope(), handover::make);
+                access.audit()
+                        .record(AuditEvent.of(
+                                        AuditStream.GRANTS, context.scope().user(), null)
+                                .withStatement(
+                                        context.session().getQueryId(),
+                                        new SetOwner(handover.object(), receiver)
+                                                .changes()
+                                                .getFirst())
+                                .withOutcome("finished", handover.summary()));
+            }
+        } finally {
+            access.audit().flush();
+        }
+        Snapshot after = catalog.latest();
+        return handovers.stream()
+                .map(handover -> Arrays.<Object>asList(
+                        handover.object().toString(),
+                        receiver,
+                        handover.note(after).orElse(null)))
+                .toList();
     }
 
     private void create(StatementScope scope, String action, Account account, boolean ifNotExists) {
@@ -242,25 +316,40 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             change.requirePresent(object.key());
         }
         statement.grantees().forEach(grantee -> Accounts.get(change, grantee));
-        Rights.regrant(change, object.key(), statement.grantees(), held -> {
+        Rights rights = Rights.of(change.snapshot(), object.key()).regranted(statement.grantees(), held -> {
             if (statement.grant()) {
                 held.addAll(statement.privileges());
             } else {
                 held.removeAll(statement.privileges());
             }
         });
+        if (statement.grant() && permissions.awaitsItsOwnersWord(object)) {
+            Permissions.require(
+                    permissions.speaksForOwnerOf(object), "grant on %s before its new owner has".formatted(object));
+            rights = rights.withInherited(false);
+        }
+        if (statement.grant()
+                && object instanceof Securable.Model(String name)
+                && statement.privileges().contains(Privilege.INSPECT)) {
+            Set<String> marks = OpenedSources.marksFor(permissions, Models.get(change.snapshot(), name));
+            Map<String, Set<String>> opened = new HashMap<>(rights.opened());
+            statement.grantees().forEach(grantee -> opened.put(grantee, marks));
+            rights = rights.withOpened(opened)
+                    .withInherited(rights.inherited() && !rights.isOwnedByAnyOf(statement.grantees()));
+        }
+        Rights.put(change, object.key(), rights);
     }
 
-    private void administer(StatementScope scope, String action, Consumer<Transaction.Builder> rule) {
-        update(scope, (permissions, change) -> {
+    private Snapshot administer(StatementScope scope, String action, Consumer<Transaction.Builder> rule) {
+        return update(scope, (permissions, change) -> {
             permissions.requireAdministrator(action);
             rule.accept(change);
         });
     }
 
-    private void update(StatementScope scope, BiConsumer<Permissions, Transaction.Builder> rule) {
+    private Snapshot update(StatementScope scope, BiConsumer<Permissions, Transaction.Builder> rule) {
         try {
-            catalog.update(snapshot -> {
+            return catalog.update(snapshot -> {
                 Transaction.Builder change = Transaction.on(snapshot);
                 rule.accept(access.permissions(scope.user(), snapshot), change);
                 return change.build();

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Jobs;
@@ -40,6 +41,9 @@ public final class AccountMigration {
                     .toList();
             DroppedTable.disownSome(change, ofNamesakes, account.name());
         }
+        if (change.build().writesNothing() && account.kind() == Account.Kind.ROLE) {
+            disownNext(change, account.name());
+        }
         if (change.build().writesNothing() && !signNextJob(change, account, since)) {
             change.put(entry.key(), account);
         }
@@ -56,6 +60,20 @@ public final class AccountMigration {
         return account.password()
                 .map(hash -> Readings.digest(account.name() + " " + hash.text()))
                 .orElseGet(() -> UUID.randomUUID().toString());
+    }
+
+    /** What a login made under the name of a role was nobody's, and must not become its members'. */
+    private static void disownNext(Transaction.Builder change, String role) {
+        Rights.under(change.snapshot(), "").entrySet().stream()
+                .filter(object -> object.getValue().isOwnedBy(role))
+                .findFirst()
+                .ifPresentOrElse(
+                        object -> {
+                            Handover.runAs(change, object.getKey(), Accounts.absent(role));
+                            Rights.put(
+                                    change, object.getKey(), object.getValue().withoutOwner());
+                        },
+                        () -> DroppedTable.disownSome(change, DroppedTable.allIn(change.snapshot()), role));
     }
 
     private static boolean signNextJob(Transaction.Builder change, Account account, long since) {

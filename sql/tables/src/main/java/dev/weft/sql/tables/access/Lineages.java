@@ -65,7 +65,8 @@ public final class Lineages {
                 reading.table(),
                 reading.through().stream()
                         .map(view -> view.withId(orCopy(view.id())))
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                reading.place());
     }
 
     private SourceId orCopy(SourceId source) {

@@ -20,6 +20,7 @@ import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import io.trino.spi.ErrorType;
 import io.trino.spi.TrinoException;
 import io.trino.spi.security.AccessDeniedException;
 import java.time.Duration;
@@ -42,6 +43,9 @@ import java.util.stream.Stream;
 public final class Permissions {
     /** Set while a model's query is being checked, to stop a recursion: that query can name a model, even its own. */
     private static final ScopedValue<Boolean> TRYING_A_SOURCE = ScopedValue.newInstance();
+
+    /** Set while a query is analysed to learn whether its user could grant all that it reads. */
+    private static final ScopedValue<Boolean> TRYING_TO_SHARE = ScopedValue.newInstance();
 
     private static final Duration CPU_FOR_AN_AUTHOR = Duration.ofSeconds(5);
     private static final Duration CPU_FOR_A_SOURCE = Duration.ofMillis(100);
@@ -81,9 +85,19 @@ public final class Permissions {
         return user.equals(Accounts.userOf(login));
     }
 
-    /** Whether the user has the rights of an owner of that name. */
+    /** Whether the user has the rights of an owner of that name, by being it or having it as a role. */
     public boolean ownsAs(String login) {
-        return areOf(login) && names.contains(user);
+        return Accounts.isAmong(login, names) && heldEarlier(then -> then.ownsAs(login));
+    }
+
+    /** Whether the user may give something to an account, whose rights its views and models then lend. */
+    public boolean mayGiveTo(String receiver) {
+        return !receiver.equals(Accounts.PUBLIC) && (administrator || ownsAs(receiver));
+    }
+
+    /** The user's own name, and those of all their roles. */
+    Set<String> names() {
+        return names;
     }
 
     public Snapshot snapshot() {
@@ -118,13 +132,60 @@ public final class Permissions {
      * Whether the user may alter and drop the object, and grant on it. The owner of a schema manages all that is in it.
      */
     public boolean manages(Securable object) {
-        return administrator || (names.contains(user) && rightsOver(object).anyMatch(rights -> rights.isOwnedBy(user)));
+        return administrator
+                || (rightsOver(object).anyMatch(rights -> rights.isOwnedByAnyOf(names))
+                        && heldEarlier(then -> then.manages(object)));
     }
 
     public boolean may(Privilege privilege, Securable object) {
+        if (awaitsItsOwnersWord(object)) {
+            return speaksForOwnerOf(object);
+        }
         return manages(object)
                 || (granted(rightsOver(object)).contains(privilege)
                         && heldEarlier(then -> then.may(privilege, object)));
+    }
+
+    /** Whether the user may let others read the object, through a view or through what a model knows of it. */
+    boolean mayShare(Securable object) {
+        return manages(object) && !awaitsItsOwnersWord(object);
+    }
+
+    /** Whether it is a view that lends its owner's rights to a text which its former owner could not have shared. */
+    boolean awaitsItsOwnersWord(Securable object) {
+        return object instanceof Securable.Table
+                && Stream.of(snapshot, current)
+                        .anyMatch(at -> Rights.of(at, object.key()).inherited());
+    }
+
+    boolean speaksForOwnerOf(Securable object) {
+        return administrator
+                || currentRights(object.key()).owner().filter(this::ownsAs).isPresent();
+    }
+
+    /** Whether reading something takes the right to share it too, in the analysis that this thread is making. */
+    public static boolean isTryingToShare() {
+        return TRYING_TO_SHARE.isBound();
+    }
+
+    /** Whether others could read a view of this user's that had the query. */
+    boolean couldGrantAllOf(SourceQuery query) {
+        return administrator
+                || ScopedValue.where(TRYING_TO_SHARE, true)
+                        .call(() -> tryToRun(query).isPresent());
+    }
+
+    /** Analyses a query that another user may have written. The result is empty if this one cannot run it. An outage is thrown. */
+    Optional<InternalQueries.Description> tryToRun(SourceQuery query) {
+        try {
+            return Optional.of(describe(asOwn(query, Instant.now()), ""));
+        } catch (TrinoException e) {
+            ErrorType type = e.getErrorCode().getType();
+            if (type == ErrorType.USER_ERROR || type == ErrorType.INSUFFICIENT_RESOURCES) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     /** Whether the user has any right to the object, and so may know its shape. */
@@ -181,6 +242,22 @@ public final class Permissions {
                 && (current == snapshot
                         || new SourceRights(new Permissions(user, current, current, true, queries))
                                 .sees(model, provenance));
+    }
+
+    /** Whether the user may see how a model encodes its inputs, and how they have drifted. */
+    public boolean seesInputsOf(Model model) {
+        return inspects(model) || seesSourceOf(model);
+    }
+
+    public boolean seesInputsOf(Job job) {
+        return modelOf(job).filter(this::inspects).isPresent() || seesSourceOf(job);
+    }
+
+    private boolean inspects(Model model) {
+        Rights rights = currentRights(Models.key(model.name()));
+        return granted(Stream.of(rights)).contains(Privilege.INSPECT)
+                && OpenedSources.cover(rights, names, Provenance.of(snapshot, model))
+                && heldEarlier(then -> then.inspects(model));
     }
 
     private boolean maySelect(String key) {
@@ -284,7 +361,7 @@ public final class Permissions {
     }
 
     private boolean holds(Rights rights, Set<Privilege> anyOf) {
-        return rights.isOwnedBy(user) || !Collections.disjoint(granted(Stream.of(rights)), anyOf);
+        return rights.isOwnedByAnyOf(names) || !Collections.disjoint(granted(Stream.of(rights)), anyOf);
     }
 
     private Stream<Rights> rightsOver(Securable object) {
@@ -295,7 +372,7 @@ public final class Permissions {
     private Rights currentRights(String key) {
         Rights then = Rights.of(snapshot, key);
         Rights now = Rights.of(current, key);
-        return now.isOfSameObjectAs(then) ? now : then.withGrants(Map.of());
+        return now.since() == then.since() ? now : then.withGrants(Map.of());
     }
 
     private Set<Privilege> granted(Stream<Rights> all) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries.Description;
 import dev.weft.sql.spi.query.InternalQueries.TableUse;
 import dev.weft.sql.tables.accounts.Accounts;
@@ -16,13 +17,16 @@ import dev.weft.training.source.SourceId;
 import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the {@link Reading}s of a query. */
 public final class Readings {
     static final String OWN_CATALOG = "weft";
 
+    private static final Set<String> OF_THE_READER = Set.of("current_user", FrozenTables.ROLES_FUNCTION);
     private static final int DIGEST_CHARS = 32;
 
     private Readings() {}
@@ -34,14 +38,15 @@ public final class Readings {
             Set<Reading.View> through = viewsAround(use, snapshot);
             SchemaTableName name = use.name().getSchemaTableName();
             if (isStored(use.name())) {
-                readings.add(Reading.of(idOf(snapshot, Tables.key(name)), through));
+                readings.add(ofStored(snapshot, name, through));
             }
             AttachedCatalog.find(snapshot, use.name().getCatalogName())
                     .map(catalog -> new SourceId(idOf(catalog).lineage(), digest(use.mark())))
-                    .ifPresent(id -> readings.add(new Reading(id, Optional.of(quoted(name)), through)));
+                    .ifPresent(
+                            id -> readings.add(new Reading(id, Optional.of(quoted(name)), through, Optional.empty())));
         }
         // Another user who runs such a query may get other rows.
-        if (query.functions().stream().anyMatch(function -> function.name().equals("current_user"))) {
+        if (query.functions().stream().anyMatch(function -> OF_THE_READER.contains(function.name()))) {
             readings.add(Reading.UNIDENTIFIED);
         }
         return readings;
@@ -63,12 +68,24 @@ public final class Readings {
         return new Reading.View(id, definer.map(_ -> digest(key)), definer.map(Readings::digest));
     }
 
-    /** Whether a view runs with the rights of another than this user. */
-    static boolean lendsRights(Relation.View view, String user) {
-        return view.decoded()
-                .getOwner()
-                .filter(definer -> !Accounts.userOf(definer).equals(Accounts.userOf(user)))
-                .isPresent();
+    /** The reading of a stored table or view, by itself. */
+    static Reading ofStored(Snapshot snapshot, SchemaTableName name, Set<Reading.View> through) {
+        String key = Tables.key(name);
+        List<String> owners = Stream.of(key, Tables.schemaKey(name.getSchemaName()))
+                .flatMap(object -> Rights.of(snapshot, object).owner().stream())
+                .map(owner -> markOf(Accounts.userOf(owner), Accounts.idOf(snapshot, owner)))
+                .distinct()
+                .toList();
+        SourceId id = idOf(snapshot, key);
+        return new Reading(
+                id,
+                Optional.empty(),
+                through,
+                Optional.of(new Reading.Place(digest(key), owners)).filter(_ -> !id.equals(SourceId.NOTHING)));
+    }
+
+    static String markOf(String account, String id) {
+        return digest(account + " " + id);
     }
 
     static boolean isStored(CatalogSchemaTableName name) {

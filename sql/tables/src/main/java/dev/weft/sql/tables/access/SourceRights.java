@@ -54,7 +54,12 @@ final class SourceRights {
     }
 
     boolean sees(Model model, Provenance provenance) {
-        boolean owner = Rights.of(snapshot, Models.key(model.name())).isOwnedBy(user.user());
+        Rights rights = Rights.of(snapshot, Models.key(model.name()));
+        return sees(model, provenance, rights.isOwnedByAnyOf(user.names()) && !rights.inherited());
+    }
+
+    /** @param owner whether the user counts as having read the sources, and so needs a right only to what is left of them */
+    boolean sees(Model model, Provenance provenance, boolean owner) {
         SourceQuery query = model.definition().trainingSource();
         return readByRunning(query, owner)
                 .filter(open -> provenance.readings().stream()
@@ -111,7 +116,7 @@ final class SourceRights {
 
     /**
      * Whether the user may read what a source has become, if anything. Another user's view that was around it will do, as it is now, and so will
-     * one that has taken its name. A view of the user's own will not, since they can point that anywhere.
+     * one that has taken its name. A view of the user's own, or of one of their roles, will not, since they can point that anywhere.
      */
     private boolean mayReadWhatIsLeft(Reading reading, SourceQuery query) {
         List<Heir> heirs = lineages.get().heirsOf(reading.source());
@@ -128,12 +133,18 @@ final class SourceRights {
 
     private Stream<Heir> lendersAfter(Reading.View view) {
         return view.lentAs().stream()
-                .filter(_ -> !view.definer().equals(Optional.of(Readings.digest(user.user()))))
+                .filter(_ -> user.names().stream()
+                        .map(Readings::digest)
+                        .map(Optional::of)
+                        .noneMatch(view.definer()::equals))
                 .flatMap(name ->
                         Stream.concat(lineages.get().heirsOf(view.id()).stream(), lineages.get().named(name).stream()))
                 .filter(heir -> heir.object() instanceof Securable.Table(var name)
                         && Tables.view(snapshot, name)
-                                .filter(now -> Readings.lendsRights(now, user.user()))
+                                .filter(now -> now.decoded()
+                                        .getOwner()
+                                        .filter(definer -> !user.ownsAs(definer))
+                                        .isPresent())
                                 .isPresent());
     }
 

@@ -57,7 +57,8 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     /** The column of a model's tables of vectors that has the source's own keys. */
     public static final String KEY_COLUMN = "key_id";
 
-    private static final Set<String> ABOUT_THE_SOURCE = Set.of("inputs", "input_columns", BATCHES);
+    /** The tables of a model that take the right to its source, or {@link Privilege#INSPECT}. */
+    static final Set<String> ABOUT_THE_INPUTS = Set.of("inputs", "input_columns", DRIFT);
     /** The schemas that anyone may read, because their tables show each user only their own rows. */
     private static final Set<String> OPEN_SCHEMAS = Tables.BUILT_IN_SCHEMAS;
 
@@ -76,33 +77,44 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         }
         Permissions permissions = permissions(context);
         Securable object = objectOf(permissions, table);
-        if (object instanceof Securable.Model && Set.of(SCORES, DRIFT).contains(table.getTableName())) {
+        String name = table.getTableName();
+        if (object instanceof Securable.Model && Set.of(SCORES, DRIFT).contains(name)) {
             require(permissions.may(SCORE, object), "score with " + object);
-            require(
-                    table.getTableName().equals(SCORES) || seesSource(permissions, table),
-                    "measure drift from " + object + " without the right to read its source");
-            return;
+        } else {
+            require(permissions.may(SELECT, object), "select from " + object);
         }
-        require(permissions.may(SELECT, object), "select from " + object);
-        if (object instanceof Securable.Model
-                && (ABOUT_THE_SOURCE.contains(table.getTableName()) || columns.contains(KEY_COLUMN))) {
+        if (object instanceof Securable.Model && (name.equals(BATCHES) || columns.contains(KEY_COLUMN))) {
             require(
                     seesSource(permissions, table),
                     (columns.contains(KEY_COLUMN) ? "see the keys of " : "see the inputs or batches of ") + object
                             + " without the right to read its source");
+        } else if (object instanceof Securable.Model && ABOUT_THE_INPUTS.contains(name)) {
+            require(
+                    permissions.seesInputsOf(Models.get(permissions.snapshot(), table.getSchemaName())),
+                    (name.equals(DRIFT) ? "measure drift from " : "see the inputs of ") + object
+                            + " without the right to read its source, or a grant of INSPECT that covers it");
+        }
+        if (Permissions.isTryingToShare()) {
+            require(permissions.mayShare(object), "share " + object);
         }
     }
 
     /**
      * Trino asks this of a view's owner when another user reads the view. Sharing a table this way amounts to granting
-     * it.
+     * it. A role shares nothing with its own members, who have its rights anyway.
      */
     @Override
     public void checkCanCreateViewWithSelectFromColumns(
             ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch, Set<String> columns) {
         checkCanSelectFromColumns(context, table, branch, columns);
         if (!needsNoRight(context, table)) {
-            requireManager(context, table, "share");
+            Permissions lender = permissions(context);
+            Securable object = objectOf(lender, table);
+            require(
+                    lender.mayShare(object)
+                            || access.permissions(StatementScope.of(context.getTransactionHandle()))
+                                    .ownsAs(lender.user()),
+                    "share " + object);
         }
     }
 
@@ -308,6 +320,15 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     public void checkCanShowSchemas(ConnectorSecurityContext context) {}
 
     @Override
+    public void checkCanShowRoles(ConnectorSecurityContext context) {}
+
+    @Override
+    public void checkCanShowCurrentRoles(ConnectorSecurityContext context) {}
+
+    @Override
+    public void checkCanShowRoleGrants(ConnectorSecurityContext context) {}
+
+    @Override
     public void checkCanShowTables(ConnectorSecurityContext context, String schema) {}
 
     @Override
@@ -352,7 +373,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
         Permissions invoker = permissions(context);
         List<String> marks = new ArrayList<>();
         if (!invoker.isAdministrator()
-                && definer.filter(name -> !invoker.areOf(name)).isPresent()) {
+                && definer.filter(name -> !invoker.ownsAs(name)).isPresent()) {
             marks.add(FOREIGN_VIEW);
         }
         if (needsNoRight(context, view)) {
@@ -392,7 +413,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
      * The object whose grants cover a table. The tables of a model go with the model, and a listing such as {@code
      * t$files} with its table. A stored table comes first, as it does when a name is resolved.
      */
-    private static Securable objectOf(Permissions permissions, SchemaTableName name) {
+    static Securable objectOf(Permissions permissions, SchemaTableName name) {
         Securable table = new Securable.Table(name);
         Securable listed = new Securable.Table(
                 ListingName.parse(name).map(ListingName::table).orElse(name));

@@ -103,11 +103,14 @@ public final class Accounts {
         return all.values().stream().filter(account -> account.kind() == kind).toList();
     }
 
-    /** The user's own name and all their roles, also through other roles. The set is empty if there is no such user. */
+    /**
+     * The own name and all the roles of a user, also through other roles. Those of a role are for the views and models that run as it.
+     * The set is empty if there is no such account, and for {@link #PUBLIC}, as which nothing runs.
+     */
     public static Set<String> namesOf(Snapshot snapshot, String user) {
         Set<String> names = new HashSet<>();
         Deque<String> pending = new ArrayDeque<>();
-        find(snapshot, user, Kind.USER).ifPresent(_ -> pending.addAll(List.of(user, PUBLIC)));
+        find(snapshot, user).filter(_ -> !user.equals(PUBLIC)).ifPresent(_ -> pending.addAll(List.of(user, PUBLIC)));
         for (String name = pending.poll(); name != null; name = pending.poll()) {
             // A role that is being dropped may still be listed.
             find(snapshot, name)
@@ -115,6 +118,20 @@ public final class Accounts {
                     .ifPresent(account -> pending.addAll(account.roles()));
         }
         return names;
+    }
+
+    /** The roles whose rights a login has, in the order of their names. */
+    public static List<String> rolesOf(Snapshot snapshot, String login) {
+        return Stream.concat(namesOf(snapshot, userOf(login)).stream(), Stream.of(PUBLIC))
+                .filter(name -> find(snapshot, name, Kind.ROLE).isPresent())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Whether an owner is among some names, as {@link #namesOf} gives them. */
+    public static boolean isAmong(String owner, Set<String> names) {
+        return names.contains(userOf(owner)) && !userOf(owner).equals(PUBLIC);
     }
 
     public static void create(Transaction.Builder change, Account account) {
@@ -128,7 +145,8 @@ public final class Accounts {
         boolean reused = isFormerUser(change.snapshot(), name);
         if (reused && ownsAnything(change.snapshot(), name)) {
             throw new TrinoException(
-                    ALREADY_EXISTS, "A dropped user named '%s' still owns something; see SHOW GRANTS".formatted(name));
+                    ALREADY_EXISTS,
+                    "A dropped user or role named '%s' still owns something; see SHOW GRANTS".formatted(name));
         }
         if (!mentionsOf(change.snapshot(), name).isEmpty()) {
             throw stillBeingDropped(name);

@@ -8,5 +8,7 @@ public enum Privilege {
     DELETE,
     CREATE,
     SCORE,
-    TRAIN
+    TRAIN,
+    /** Stands in for the right to a model's sources, where its inputs and its drift are asked for. */
+    INSPECT
 }

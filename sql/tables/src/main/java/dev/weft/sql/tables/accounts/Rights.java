@@ -1,6 +1,7 @@
 package dev.weft.sql.tables.accounts;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Maps;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
@@ -29,6 +30,10 @@ import java.util.stream.Stream;
  * @param grants by user or role
  * @param contentSince in formats before 4, the revision from which it had held what it held. Only their migration reads it
  * @param identity of a table or a view
+ * @param inherited whether a handover would have opened something, which therefore stays closed. For a view that is its rows, to all but
+ *     its owner, until she grants on it or replaces it. For a model it is what it knows of past sources, to its owner, until she is granted
+ *     {@link Privilege#INSPECT}
+ * @param opened for each grantee of {@link Privilege#INSPECT}, the marks of the sources that the grant covers
  */
 public record Rights(
         int format,
@@ -36,7 +41,9 @@ public record Rights(
         long since,
         Map<String, Set<Privilege>> grants,
         @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> contentSince,
-        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Identity> identity) {
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Identity> identity,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inherited,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Set<String>> opened) {
     /**
      * @param copy is higher for what was restored than for all that existed then
      * @param originals the lineages from which it was restored, directly or not
@@ -63,10 +70,14 @@ public record Rights(
     private static final String PREFIX = "rights/";
     private static final int FORMAT = 1;
     private static final Rights NONE =
-            new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty(), Optional.empty());
+            new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty(), Optional.empty(), false, Map.of());
 
     public Rights {
         grants = Map.copyOf(grants);
+        Map<String, Set<Privilege>> held = grants;
+        opened = Map.copyOf(Maps.filterKeys(
+                Objects.requireNonNullElse(opened, Map.<String, Set<String>>of()),
+                grantee -> held.getOrDefault(grantee, Set.of()).contains(Privilege.INSPECT)));
     }
 
     /** The key of the record that holds an object's rights. */
@@ -95,23 +106,31 @@ public record Rights(
     }
 
     public Rights withContentSince(long revision) {
-        return new Rights(FORMAT, owner, since, grants, Optional.of(revision), identity);
+        return new Rights(FORMAT, owner, since, grants, Optional.of(revision), identity, inherited, opened);
     }
 
     public Rights withIdentity(Identity other) {
-        return new Rights(FORMAT, owner, since, grants, contentSince, Optional.of(other));
+        return new Rights(FORMAT, owner, since, grants, contentSince, Optional.of(other), inherited, opened);
     }
 
     public Rights withOwner(String login) {
-        return new Rights(FORMAT, Optional.of(login), since, grants, contentSince, identity);
+        return new Rights(FORMAT, Optional.of(login), since, grants, contentSince, identity, inherited, opened);
     }
 
     public Rights withoutOwner() {
-        return new Rights(FORMAT, Optional.empty(), since, grants, contentSince, identity);
+        return new Rights(FORMAT, Optional.empty(), since, grants, contentSince, identity, inherited, opened);
     }
 
     public Rights withGrants(Map<String, Set<Privilege>> others) {
-        return new Rights(FORMAT, owner, since, others, contentSince, identity);
+        return new Rights(FORMAT, owner, since, others, contentSince, identity, inherited, opened);
+    }
+
+    public Rights withInherited(boolean flag) {
+        return new Rights(FORMAT, owner, since, grants, contentSince, identity, flag, opened);
+    }
+
+    public Rights withOpened(Map<String, Set<String>> others) {
+        return new Rights(FORMAT, owner, since, grants, contentSince, identity, inherited, others);
     }
 
     /** Whether these are the rights of the same object, and not of another that has had its name. */
@@ -125,6 +144,20 @@ public record Rights(
 
     public boolean isOwnedBy(String user) {
         return owner.map(Accounts::userOf).equals(Optional.of(Accounts.userOf(user)));
+    }
+
+    /** @param names as {@link Accounts#namesOf} gives them */
+    public boolean isOwnedByAnyOf(Set<String> names) {
+        return owner.filter(login -> Accounts.isAmong(login, names)).isPresent();
+    }
+
+    /** Who owns a view or a model that a user creates or replaces. It stays with a role that he has, and is otherwise his. */
+    public static String nextOwner(Snapshot snapshot, String object, String maker) {
+        return of(snapshot, object)
+                .owner
+                .filter(owner -> !Accounts.userOf(owner).equals(Accounts.userOf(maker)))
+                .filter(owner -> Accounts.isAmong(owner, Accounts.namesOf(snapshot, Accounts.userOf(maker))))
+                .orElse(maker);
     }
 
     public Set<Privilege> grantedTo(String grantee) {
@@ -151,15 +184,17 @@ public record Rights(
                     .map(was -> new Identity(was.id.replaced(), was.copy, was.originals))
                     .orElseGet(() -> Identity.of(SourceId.fresh()));
             Rights owned = passesToMaker && !old.isOwnedBy(maker) ? old.withOwner(maker) : old;
-            change.requireUnchanged(key(object)).put(key(object), owned.withIdentity(identity));
+            change.requireUnchanged(key(object))
+                    .put(key(object), owned.withIdentity(identity).withInherited(false));
         }
     }
 
     /** Does as {@link #claim} does, except that a replaced object counts as a new one, which only its grants pass on to. */
     public static void claimAfresh(Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
+        Rights old = of(change.snapshot(), object);
         change.requireUnchanged(key(object))
-                .put(key(object), fresh(maker, seen).withGrants(of(change.snapshot(), object).grants));
+                .put(key(object), fresh(maker, seen).withGrants(old.grants).withOpened(old.opened));
     }
 
     /**
@@ -179,7 +214,15 @@ public record Rights(
     }
 
     private static Rights fresh(String owner, Snapshot since) {
-        return new Rights(FORMAT, Optional.of(owner), since.revision(), Map.of(), Optional.empty(), Optional.empty());
+        return new Rights(
+                FORMAT,
+                Optional.of(owner),
+                since.revision(),
+                Map.of(),
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                Map.of());
     }
 
     public static void move(Transaction.Builder change, String from, String to) {
@@ -195,9 +238,16 @@ public record Rights(
 
     private static void move(
             Transaction.Builder change, String from, String to, Optional<String> owner, Optional<Identity> identity) {
-        Snapshot snapshot = change.snapshot();
-        var moved =
-                new Rights(FORMAT, owner, snapshot.revision(), of(snapshot, from).grants, Optional.empty(), identity);
+        Rights old = of(change.snapshot(), from);
+        var moved = new Rights(
+                FORMAT,
+                owner,
+                change.snapshot().revision(),
+                old.grants,
+                Optional.empty(),
+                identity,
+                old.inherited,
+                old.opened);
         change.requireUnchanged(key(from)).delete(key(from)).put(key(to), moved);
     }
 
@@ -211,7 +261,15 @@ public record Rights(
         }
         Rights old = Json.read(record.json(), Rights.class);
         Optional<Long> contentSince = old.contentSince.map(revision -> revision - backupRevision);
-        return new Rights(FORMAT, old.owner, old.since - backupRevision, old.grants, contentSince, old.identity)
+        return new Rights(
+                        FORMAT,
+                        old.owner,
+                        old.since - backupRevision,
+                        old.grants,
+                        contentSince,
+                        old.identity,
+                        old.inherited,
+                        old.opened)
                 .asRecord(record.key());
     }
 
@@ -225,17 +283,24 @@ public record Rights(
     }
 
     /** Sets what each of some users and roles has been granted. */
+    public Rights regranted(Collection<String> grantees, Consumer<Set<Privilege>> edit) {
+        Map<String, Set<Privilege>> edited = new HashMap<>(grants);
+        for (String grantee : grantees) {
+            Set<Privilege> privileges = new TreeSet<>(grantedTo(grantee));
+            edit.accept(privileges);
+            edited.put(grantee, privileges);
+        }
+        edited.values().removeIf(Set::isEmpty);
+        return withGrants(edited);
+    }
+
     public static void regrant(
             Transaction.Builder change, String object, Collection<String> grantees, Consumer<Set<Privilege>> edit) {
-        Rights old = of(change.snapshot(), object);
-        Map<String, Set<Privilege>> grants = new HashMap<>(old.grants);
-        for (String grantee : grantees) {
-            Set<Privilege> privileges = new TreeSet<>(old.grantedTo(grantee));
-            edit.accept(privileges);
-            grants.put(grantee, privileges);
-        }
-        grants.values().removeIf(Set::isEmpty);
-        change.requireUnchanged(key(object)).put(key(object), old.withGrants(grants));
+        put(change, object, of(change.snapshot(), object).regranted(grantees, edit));
+    }
+
+    public static void put(Transaction.Builder change, String object, Rights rights) {
+        change.requireUnchanged(key(object)).put(key(object), rights);
     }
 
     /** The records of the objects on which something is granted to a user or role. */

@@ -4,8 +4,10 @@ import static io.trino.spi.StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES;
 
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import io.trino.spi.TrinoException;
+import java.util.Set;
 
 /**
  * Keeps dropped tables from outgrowing the gateways' memory. None is given up for that, and no drop is refused. Instead, a user
@@ -18,13 +20,15 @@ public record DroppedQuota(long bytesMax) {
     private static final int SURE_SHARES = 256;
 
     public void checkMayCreate(Snapshot snapshot, String user) {
+        Set<String> names = Accounts.namesOf(snapshot, Accounts.userOf(user));
         long total = 0;
         long own = 0;
         int count = 0;
         for (DroppedTable dropped : DroppedTable.allIn(snapshot)) {
             long bytes = Math.max(dropped.bytesIn(snapshot), DroppedTable.SMALL_BYTES);
             total += bytes;
-            if (Rights.of(snapshot, dropped.key()).isOwnedBy(user)) {
+            Rights rights = Rights.of(snapshot, dropped.key());
+            if (rights.isOwnedBy(user) || rights.isOwnedByAnyOf(names)) {
                 own += bytes;
                 count++;
             }

@@ -144,7 +144,8 @@ public final class WeftConnector implements Connector {
                 committer,
                 merger,
                 new SmallInserts(sinks),
-                runningChanges);
+                runningChanges,
+                access);
         return handleResolver.scopes().outcomes().witnessing(metadata);
     }
 

@@ -7,6 +7,7 @@ import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
@@ -62,6 +63,16 @@ final class AccountMigrationTest {
                 .filteredOn(table -> table.managers(snapshot).anyMatch(joe::ownsAs))
                 .extracting(DroppedTable::revision)
                 .containsExactly(80L);
+    }
+
+    @Test
+    void whatALoginMadeUnderARolesNameDoesNotPassToTheRole() {
+        Put role = put("account/joe", "{'format':1,'name':'joe','kind':'ROLE','roles':[]}");
+        Put schema = put("schema/s", "{}");
+
+        assertThat(Rights.of(migrated(role, schema, rightsOf(schema)), schema.key())
+                        .owner())
+                .isEmpty();
     }
 
     private static Snapshot migrated(Put... records) {

@@ -22,7 +22,14 @@ import org.junit.jupiter.api.Test;
 final class ReplacedViewsTest {
     private static final String KEY = Tables.key(new SchemaTableName("main", "v"));
     private static final Rights ANNS = new Rights(
-            1, Optional.of("ann"), 7, Map.of("cat", Set.of(Privilege.SELECT)), Optional.empty(), Optional.empty());
+            1,
+            Optional.of("ann"),
+            7,
+            Map.of("cat", Set.of(Privilege.SELECT)),
+            Optional.empty(),
+            Optional.empty(),
+            false,
+            Map.of());
 
     @Test
     void aStoredViewPassesToItsReplacerAndKeepsItsGrants() {

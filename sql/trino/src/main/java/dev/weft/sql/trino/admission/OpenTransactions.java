@@ -9,12 +9,14 @@ import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryState;
 import io.trino.spi.TrinoException;
 import io.trino.spi.resourcegroups.QueryType;
+import io.trino.spi.security.Identity;
 import io.trino.transaction.TransactionId;
 import io.trino.transaction.TransactionManager;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Limits the transactions that clients have started. One outlives its statements, and so escapes their limits. */
 public final class OpenTransactions {
@@ -23,6 +25,7 @@ public final class OpenTransactions {
 
     private final TransactionManager transactions;
     private final Map<TransactionId, String> users = new HashMap<>();
+    private final Map<TransactionId, Set<String>> roles = new HashMap<>();
 
     @Inject
     OpenTransactions(TransactionManager transactions) {
@@ -36,7 +39,7 @@ public final class OpenTransactions {
                     && query.getBasicQueryInfo().getQueryType().equals(Optional.of(QueryType.DATA_DEFINITION))) {
                 query.getFullQueryInfo()
                         .getStartedTransactionId()
-                        .ifPresent(id -> add(id, query.getSession().getUser()));
+                        .ifPresent(id -> add(id, query.getSession().getIdentity()));
             }
         });
     }
@@ -44,6 +47,7 @@ public final class OpenTransactions {
     /** Throws unless the user may start another. Those that are being started at the same time are not yet counted. */
     synchronized void requireRoom(String user) {
         users.keySet().removeIf(id -> !transactions.transactionExists(id));
+        roles.keySet().retainAll(users.keySet());
         if (Collections.frequency(users.values(), user) >= OPEN_EACH_MAX
                 || (users.size() >= OPEN_MAX && !user.equals(Accounts.ADMIN))) {
             throw new TrinoException(
@@ -57,7 +61,13 @@ public final class OpenTransactions {
         Permissions.require(users.getOrDefault(id, user).equals(user), "use another user's transaction");
     }
 
-    private synchronized void add(TransactionId id, String user) {
-        users.put(id, user);
+    /** A role that was granted since does not reach back to a transaction's snapshot. */
+    public synchronized Optional<Set<String>> rolesAtStartOf(TransactionId id) {
+        return Optional.ofNullable(roles.get(id));
+    }
+
+    private synchronized void add(TransactionId id, Identity starter) {
+        users.put(id, starter.getUser());
+        roles.put(id, starter.getGroups());
     }
 }

@@ -62,7 +62,9 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
             user.requireAdministrator("choose where a table's files go in the catalog " + catalog);
         }
         // As with Weft's own tables, others can read a view only if its owner could grant what it reads.
-        if (needed == null || check.equals("checkCanCreateViewWithSelectFromColumns")) {
+        if (needed == null
+                || Permissions.isTryingToShare()
+                || check.equals("checkCanCreateViewWithSelectFromColumns")) {
             user.requireAdministrator("do this in the catalog " + catalog + " without being an administrator");
         } else {
             Permissions.require(

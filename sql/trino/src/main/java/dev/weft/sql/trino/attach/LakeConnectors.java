@@ -228,7 +228,10 @@ public final class LakeConnectors implements Plugin {
                     access.permissions(session.getUser())
                             .requireAdministrator("replace a table in an attached catalog");
                 }
-                Object result = Overlay.call(metadata, method, arguments);
+                Object target = AttachedRights.answers(method)
+                        ? new AttachedRights(views.catalog(), metadata, access)
+                        : metadata;
+                Object result = Overlay.call(target, method, arguments);
                 return access.enforced() && result instanceof Optional<?> found ? found.map(views::confine) : result;
             });
         }

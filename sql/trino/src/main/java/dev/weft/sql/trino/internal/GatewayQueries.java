@@ -122,6 +122,7 @@ public final class GatewayQueries implements InternalQueries {
                     analysis,
                     constant -> analyzeConstant(session, constant),
                     pins.addedTo(scope.frozen()),
+                    session.getIdentity().getGroups(),
                     pins::markOf);
         });
     }

@@ -1,7 +1,9 @@
 package dev.weft.sql.trino.internal;
 
 import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.spi.query.InternalQuery;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.OpenTransactions;
@@ -12,23 +14,50 @@ import io.trino.server.QuerySessionSupplier;
 import io.trino.server.SessionContext;
 import io.trino.server.SessionSupplier;
 import io.trino.spi.QueryId;
+import io.trino.spi.security.Identity;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
-/** Marks an internal query as such, and gives it the start time that it asked for. Keeps a client's joins to the usual number of nodes. */
+/** Marks an internal query as such, and gives it the start time that it asked for. Keeps a client's joins to the usual number of nodes. Gives each session its user's roles. */
 public record InternalSessions(
-        QuerySessionSupplier ordinary, OpenScopes scopes, Admission admission, OpenTransactions transactions)
+        QuerySessionSupplier ordinary,
+        OpenScopes scopes,
+        Admission admission,
+        OpenTransactions transactions,
+        ClusterNode node)
         implements SessionSupplier {
     @Inject
     public InternalSessions {}
 
     @Override
     public Session createSession(QueryId id, Span span, SessionContext context) {
-        Session session = ordinary.createSession(id, span, context);
-        context.getTransactionId().ifPresent(transaction -> transactions.requireOwn(transaction, session.getUser()));
-        return scopes.internalQuery(context.getTraceToken(), session.getUser())
-                .map(query -> QueryOrigin.ofSystem(session)
+        Session bare = ordinary.createSession(id, span, context);
+        Optional<InternalQuery> internal = scopes.internalQuery(context.getTraceToken(), bare.getUser());
+        Set<String> roles = new HashSet<>(rolesOf(bare.getUser(), internal));
+        context.getTransactionId().ifPresent(transaction -> {
+            transactions.requireOwn(transaction, bare.getUser());
+            transactions.rolesAtStartOf(transaction).ifPresent(roles::retainAll);
+        });
+        Session session = Session.builder(bare)
+                .setIdentity(Identity.from(bare.getIdentity())
+                        .withGroups(roles)
+                        .withEnabledRoles(roles)
+                        .build())
+                .build();
+        return internal.map(query -> QueryOrigin.ofSystem(session)
                         .setStart(query.settings().start())
                         .build())
                 .orElseGet(() -> QueryOrigin.ofClient(onUsualNodes(session), admission.isWithinShare(id)));
+    }
+
+    /** A frozen query keeps the roles that it had, so that it gives the same rows again. */
+    private List<String> rolesOf(String user, Optional<InternalQuery> internal) {
+        return internal.map(query -> query.frozen().roles())
+                .filter(frozen -> !frozen.isEmpty())
+                .orElseGet(() -> Accounts.rolesOf(
+                        internal.flatMap(InternalQuery::snapshot).orElseGet(node.catalog()::latest), user));
     }
 
     private static Session onUsualNodes(Session session) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ final class QueryDescriber {
             Analysis analysis,
             Function<Expression, Analysis> ofConstant,
             FrozenTables frozen,
+            Set<String> roles,
             Function<CatalogSchemaTableName, String> marks) {
         List<ColumnMetadata> columns = new ArrayList<>();
         for (Field field : analysis.getOutputDescriptor().getVisibleFields()) {
@@ -59,7 +61,9 @@ final class QueryDescriber {
                 .map(table -> use(table, marks))
                 .distinct()
                 .toList();
-        return new Description(columns, tables, functions, frozen, uses);
+        boolean asksForRoles =
+                functions.stream().anyMatch(function -> function.name().equals(FrozenTables.ROLES_FUNCTION));
+        return new Description(columns, tables, functions, asksForRoles ? frozen.withRoles(roles) : frozen, uses);
     }
 
     private static TableUse use(TableInfo table, Function<CatalogSchemaTableName, String> marks) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.access.syntax;
 
+import com.google.common.collect.Sets;
 import dev.weft.sql.spi.syntax.Tokens;
 import dev.weft.sql.spi.syntax.Tokens.Kind;
 import dev.weft.sql.spi.syntax.Tokens.Token;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Parses the statements about users, roles and grants. It takes {@code GRANT}, {@code REVOKE} and the statements about
@@ -24,11 +26,13 @@ public final class AccessParser {
     private static final int PASSWORD_LENGTH_MIN = 8;
     private static final int PASSWORD_LENGTH_MAX = 256;
 
+    private final String sql;
     private final Tokens tokens;
     private final String currentCatalog;
     private final String currentSchema;
 
     private AccessParser(String sql, String currentCatalog, String currentSchema) {
+        this.sql = sql;
         this.tokens = new Tokens(sql);
         this.currentCatalog = currentCatalog;
         this.currentSchema = currentSchema;
@@ -63,16 +67,43 @@ public final class AccessParser {
         for (Account.Kind kind : List.of(Account.Kind.USER, Account.Kind.ROLE)) {
             if (tokens.accept("DROP", kind.name())) {
                 boolean ifExists = tokens.accept("IF", "EXISTS");
-                return new AccessStatement.Drop(kind, tokens.name("a name"), ifExists);
+                String name = tokens.name("a name");
+                Optional<String> heir =
+                        tokens.accept("REASSIGN", "OWNED", "TO") ? Optional.of(account()) : Optional.empty();
+                return new AccessStatement.Drop(kind, name, ifExists, heir);
             }
             if (tokens.accept("SHOW", kind.name() + "S")) {
                 return new AccessStatement.ShowAccounts(kind);
             }
         }
+        if (isHandover()) {
+            tokens.expect("ALTER");
+            Securable object = object();
+            tokens.expect("SET");
+            tokens.expect("AUTHORIZATION");
+            return new AccessStatement.SetOwner(object, account());
+        }
+        // Trino would accept it, and no right would change.
+        if (!new Tokens(sql).accept("SET", "ROLE", "ALL") && tokens.accept("SET", "ROLE")) {
+            throw tokens.error(
+                    tokens.peek(), "All of a user's roles are always in force, so only SET ROLE ALL is accepted");
+        }
         if (tokens.accept("SHOW", "GRANTS")) {
             return new AccessStatement.ShowGrants(tokens.accept("ON") ? Optional.of(object()) : Optional.empty());
         }
         return tokens.accept("GRANT") ? change(true, "TO") : tokens.accept("REVOKE") ? change(false, "FROM") : null;
+    }
+
+    /** Looks ahead, since any other {@code ALTER} is not for this parser. */
+    private boolean isHandover() {
+        var ahead = new Tokens(sql);
+        if (Stream.of("SCHEMA", "TABLE", "VIEW", "MODEL").noneMatch(kind -> ahead.accept("ALTER", kind))) {
+            return false;
+        }
+        do {
+            ahead.next();
+        } while (ahead.accept("."));
+        return ahead.accept("SET", "AUTHORIZATION");
     }
 
     private Password password() {
@@ -101,8 +132,9 @@ public final class AccessParser {
             return new AccessStatement.ChangeRoles(grant, words, grantees());
         }
         Securable object = object();
+        // INSPECT opens more than the model, and so is granted only by its name.
         Set<Privilege> privileges = words.equals(Set.of("all"))
-                ? object.privileges()
+                ? Sets.filter(object.privileges(), privilege -> !grant || privilege != Privilege.INSPECT)
                 : words.stream().map(word -> privilege(word, object, first)).collect(Collectors.toSet());
         tokens.expect(preposition);
         return new AccessStatement.ChangePrivileges(grant, privileges, object, grantees());
@@ -147,7 +179,9 @@ public final class AccessParser {
         if (!catalog.equalsIgnoreCase("weft")) {
             throw tokens.error(
                     first,
-                    "Outside the catalog weft, a grant covers a whole catalog: use ON CATALOG, or begin the name with weft");
+                    isHandover()
+                            ? "Only what is in the catalog weft has an owner"
+                            : "Outside the catalog weft, a grant covers a whole catalog: use ON CATALOG, or begin the name with weft");
         }
         return path;
     }
@@ -155,12 +189,16 @@ public final class AccessParser {
     private Set<String> grantees() {
         Set<String> names = new LinkedHashSet<>();
         do {
-            if (!tokens.accept("USER")) {
-                tokens.accept("ROLE");
-            }
-            names.add(tokens.name("a user or a role"));
+            names.add(account());
         } while (tokens.accept(","));
         return names;
+    }
+
+    private String account() {
+        if (!tokens.accept("USER")) {
+            tokens.accept("ROLE");
+        }
+        return tokens.name("a user or a role");
     }
 
     private Set<String> names(String what) {

@@ -37,7 +37,10 @@ public sealed interface AccessStatement {
             case AlterUser alter -> List.of("ALTER USER %s PASSWORD [left out]".formatted(alter.name()));
             case CreateRole create ->
                 List.of("CREATE ROLE " + (create.ifNotExists() ? "IF NOT EXISTS " : "") + create.name());
-            case Drop drop -> List.of("DROP " + drop.kind() + (drop.ifExists() ? " IF EXISTS " : " ") + drop.name());
+            case Drop drop ->
+                List.of("DROP " + drop.kind() + (drop.ifExists() ? " IF EXISTS " : " ") + drop.name()
+                        + drop.heir().map(" REASSIGN OWNED TO "::concat).orElse(""));
+            case SetOwner set -> List.of("ALTER %s SET AUTHORIZATION %s".formatted(set.object(), set.owner()));
             case ChangeRoles(boolean grant, Set<String> roles, Set<String> members) ->
                 roles.stream().flatMap(role -> toEach(members, grant, role)).toList();
             case ChangePrivileges(boolean grant, Set<Privilege> privileges, Securable object, Set<String> grantees) ->
@@ -57,7 +60,10 @@ public sealed interface AccessStatement {
 
     record CreateRole(String name, boolean ifNotExists) implements AccessStatement {}
 
-    record Drop(Account.Kind kind, String name, boolean ifExists) implements AccessStatement {}
+    /** @param heir gets all that the account owns */
+    record Drop(Account.Kind kind, String name, boolean ifExists, Optional<String> heir) implements AccessStatement {}
+
+    record SetOwner(Securable object, String owner) implements AccessStatement {}
 
     /** @param grant true to grant, and false to revoke */
     record ChangeRoles(boolean grant, Set<String> roles, Set<String> members) implements AccessStatement {}

@@ -131,7 +131,7 @@ public sealed interface Securable {
 
         @Override
         public Set<Privilege> privileges() {
-            return Set.of(SELECT, SCORE, TRAIN);
+            return Set.of(SELECT, SCORE, TRAIN, Privilege.INSPECT);
         }
 
         @Override

@@ -5,6 +5,11 @@ import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.statement.Command;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.tables.access.RightsMetadata;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedQuota;
 import dev.weft.sql.tables.catalog.Relation;
@@ -29,7 +34,6 @@ import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.connector.SaveMode;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.ViewNotFoundException;
-import io.trino.spi.security.AccessDeniedException;
 import io.trino.spi.security.PrincipalType;
 import io.trino.spi.security.TrinoPrincipal;
 import io.trino.spi.type.Type;
@@ -44,27 +48,42 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The statements that create, alter and drop schemas, tables and views, and write no rows. Each ends in one commit. */
-abstract class DefiningMetadata extends ReadMetadata {
+abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
     final TableCommitter committer;
+    private final Access access;
 
     DefiningMetadata(
             ConnectorScope scope,
             NameResolver nameResolver,
             TableDefinitions definitions,
             ManifestTree manifestTree,
-            TableCommitter committer) {
+            TableCommitter committer,
+            Access access) {
         super(scope, nameResolver, definitions, manifestTree);
         this.committer = committer;
+        this.access = access;
+    }
+
+    @Override
+    public Permissions permissions(ConnectorSession session) {
+        return access.permissions(session.getUser(), scope);
     }
 
     @Override
     public void createSchema(
             ConnectorSession session, String schema, Map<String, Object> properties, TrinoPrincipal owner) {
         nameResolver.checkWritable(schema);
-        if (!owner.equals(new TrinoPrincipal(PrincipalType.USER, session.getUser()))) {
-            throw new AccessDeniedException("Cannot create a schema in another's name; leave out AUTHORIZATION");
+        if (owner.equals(new TrinoPrincipal(PrincipalType.USER, session.getUser()))) {
+            committer.apply(change -> TableRules.createSchema(change, schema, owner.getName()));
+            return;
         }
-        committer.apply(change -> TableRules.createSchema(change, schema, owner.getName()));
+        String role = Accounts.userOf(owner.getName());
+        Permissions.require(
+                Accounts.find(scope.snapshot(), role, Account.Kind.ROLE).isPresent()
+                        && permissions(session).mayGiveTo(role),
+                "create a schema in another's name; AUTHORIZATION may name only a role of yours");
+        committer.apply(change -> TableRules.createSchema(
+                change, schema, Accounts.get(change, role).name()));
     }
 
     @Override
@@ -93,8 +112,13 @@ abstract class DefiningMetadata extends ReadMetadata {
             throw new TrinoException(NOT_SUPPORTED, "A view cannot call " + Command.ROUTINE);
         }
         committer.apply(change -> {
-            TableRules.createView(change, name, Relation.View.of(view), replace);
-            Rights.claim(change, Tables.key(name), session.getUser(), scope.snapshot(), /* passesToMaker= */ true);
+            String owner = Rights.nextOwner(change.snapshot(), Tables.key(name), session.getUser());
+            TableRules.createView(
+                    change,
+                    name,
+                    Relation.View.of(view).withDefiner(view.getOwner().map(_ -> owner)),
+                    replace);
+            Rights.claim(change, Tables.key(name), owner, scope.snapshot(), /* passesToMaker= */ true);
         });
     }
 

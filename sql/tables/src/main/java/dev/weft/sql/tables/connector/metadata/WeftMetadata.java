@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.statement.LongWait;
+import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.TableOperation;
@@ -69,8 +70,9 @@ public final class WeftMetadata extends DefiningMetadata {
             TableCommitter committer,
             TableMerger merger,
             SmallInserts smallInserts,
-            RunningChanges runningChanges) {
-        super(scope, nameResolver, definitions, manifestTree, committer);
+            RunningChanges runningChanges,
+            Access access) {
+        super(scope, nameResolver, definitions, manifestTree, committer, access);
         this.merger = merger;
         this.smallInserts = smallInserts;
         this.runningChanges = runningChanges;

@@ -44,7 +44,7 @@ final class DefiningMetadataTest {
         scope = new ConnectorScope(store);
         scope.snapshot();
         statement = new WeftMetadata(
-                scope, new NameResolver(scope, List.of(), null), null, manifestTree, committer, null, null, null);
+                scope, new NameResolver(scope, List.of(), null), null, manifestTree, committer, null, null, null, null);
     }
 
     @AfterEach
