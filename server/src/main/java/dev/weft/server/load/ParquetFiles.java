@@ -104,10 +104,7 @@ final class ParquetFiles implements InputFiles {
         try (var input = FileChannel.open(file.path())) {
             ForeignParquet.Bytes bytes = (position, into) -> IOUtils.readFully(input.position(position), into);
             try {
-                ForeignParquet.with(file.name(), input.size(), bytes, parquet -> {
-                    parquet.checkIsOneFile();
-                    return common.add(file.name(), parquet);
-                });
+                ForeignParquet.with(file.name(), input.size(), bytes, parquet -> common.add(file.name(), parquet));
             } catch (IOException | RuntimeException e) {
                 throw new CommandException(file.name() + ": " + Refusal.explain(e), e);
             }

@@ -6,19 +6,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parquet as other programs write it has the same values whether it is loaded or its folder is attached. */
 final class OrdinaryParquetTest {
@@ -132,6 +146,96 @@ final class OrdinaryParquetTest {
     void aFooterThatMakesNoSenseIsNoJavaError() throws IOException, SQLException {
         write("garbled/1", "SELECT 1 v", ", KV_METADATA {'ARROW:schema': '/////wAAAAB/'}");
         isRefused("garbled", "it is damaged, or uses a part of the Parquet format that Weft cannot read");
+    }
+
+    /** Polars' index of pages says of a page with a NaN that it holds only NULLs. The files are from write_parquet.py. */
+    @ParameterizedTest
+    @ValueSource(strings = {"polars", "pyarrow", "duckdb"})
+    void aFilterKeepsTheRowsThatALoadHas(String writer) throws IOException {
+        copy(writer + "-runs.parquet", writer);
+        hasRows(writer, "SELECT format('%s %s %s', count(*), count(d), count_if(is_nan(r))) FROM $", "120 99 32");
+        assertThat(sql.rows("TABLE %s EXCEPT TABLE ordinary.main.%1$s".formatted(writer)))
+                .isEmpty();
+
+        List<String> filters = new ArrayList<>(List.of("u > 1", "n < 0", "s > 'z'", "s = ''", "s IS NULL"));
+        for (String column : List.of("d", "r", "place.x")) {
+            for (String test : List.of("IS NULL", "IS NOT NULL", "= 0", ">= 1", "NOT IN (0, 1)")) {
+                filters.add(column + " " + test);
+            }
+        }
+        String counts = filters.stream().map("count_if(%s)"::formatted).collect(Collectors.joining(", "));
+        assertThat(filters.stream()
+                        .map(filter ->
+                                sql.value("SELECT count(*) FROM ordinary.main.%s WHERE %s".formatted(writer, filter))))
+                .containsExactlyElementsOf(
+                        sql.rows("SELECT %s FROM %s".formatted(counts, writer)).getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nulls", "bounds"})
+    void statisticsThatContradictThemselvesHideNoRows(String claim, @TempDir Path warehouse)
+            throws IOException, SQLException {
+        Consumer<RowGroup> falsify = group -> {
+            Statistics own = group.getColumns().getFirst().getMeta_data().getStatistics();
+            Statistics sound = own.deepCopy();
+            if (claim.equals("nulls")) {
+                own.setNull_count(group.getNum_rows());
+            } else {
+                own.setMin_value(sound.getMax_value()).setMax_value(sound.getMin_value());
+            }
+        };
+        String rows = "SELECT * FROM (VALUES 1, 2, 3) t (v)";
+        write(claim + "_false/1", "SELECT unnest([1, 2, 3]) v", "");
+        rewriteFooter(dir.resolve(claim + "_false/1.parquet"), falsify);
+        hasRows(claim + "_false", "SELECT CAST(v AS varchar) FROM $ WHERE v > 1", "2", "3");
+
+        sql.execute("CREATE CATALOG claiming USING iceberg WITH (location = '%s')".formatted(warehouse));
+        try {
+            sql.execute("CREATE TABLE claiming.main.t AS " + rows);
+            String file = (String) sql.value("SELECT file_path FROM claiming.main.\"t$files\"");
+            rewriteFooter(Path.of(file.replaceFirst("^\\w+:/+", "/")), falsify);
+            assertThat(sql.column("SELECT v FROM claiming.main.t WHERE v > 1")).containsExactlyInAnyOrder(2, 3);
+        } finally {
+            sql.execute("DROP CATALOG claiming");
+        }
+    }
+
+    @Test
+    void aRowGroupThatMiscountsItsRowsIsRefused() throws IOException, SQLException {
+        write("miscounted/1", "SELECT unnest([1, 2, 3]) v", "");
+        rewriteFooter(dir.resolve("miscounted/1.parquet"), group -> group.setNum_rows(2));
+        isRefused("miscounted", "column v has 3 values for 2 rows");
+    }
+
+    /** The last file is as long as the first, longer, shorter, or without rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5000, 3, 0})
+    void filesThatWereJoinedAreRefused(int lastRows) throws IOException, SQLException {
+        String table = "joined_" + lastRows;
+        write(table + "/all", "FROM range(100)", ", COMPRESSION uncompressed");
+        write(table + "/_last", "FROM range(100, 100 + %s)".formatted(lastRows), ", COMPRESSION uncompressed");
+        Files.write(
+                dir.resolve(table + "/all.parquet"),
+                Files.readAllBytes(dir.resolve(table + "/_last.parquet")),
+                StandardOpenOption.APPEND);
+
+        isRefused(table, "it holds several files of Parquet");
+        assertThatThrownBy(() -> sql.run("SELECT count(*) FROM ordinary.main." + table))
+                .hasMessageContaining("several files");
+    }
+
+    private static void rewriteFooter(Path file, Consumer<RowGroup> change) throws IOException {
+        byte[] old = Files.readAllBytes(file);
+        ByteBuffer trailer = ByteBuffer.wrap(Arrays.copyOfRange(old, old.length - 8, old.length))
+                .order(ByteOrder.LITTLE_ENDIAN);
+        int start = old.length - 8 - trailer.getInt(0);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(old, start, old.length - start));
+        footer.getRow_groups().forEach(change);
+        var changed = new ByteArrayOutputStream();
+        changed.write(old, 0, start);
+        Util.writeFileMetaData(footer, changed);
+        changed.write(trailer.putInt(0, changed.size() - start).array());
+        Files.write(file, changed.toByteArray());
     }
 
     /** In the query, $ stands for the table. */

@@ -1,12 +1,13 @@
 package dev.weft.sql.lake.iceberg;
 
+import dev.weft.sql.io.load.parquet.ForeignParquet.Terms;
 import dev.weft.sql.io.load.parquet.ReadFields;
 import dev.weft.sql.lake.folder.Footers;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.plugin.iceberg.delete.DeleteFile;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
@@ -20,19 +21,24 @@ final class DeleteFileCheck {
     private static final List<Integer> POSITION_COLUMNS =
             List.of(MetadataColumns.DELETE_FILE_PATH.fieldId(), MetadataColumns.DELETE_FILE_POS.fieldId());
 
-    private final Set<String> passed = ConcurrentHashMap.newKeySet();
+    private final Map<String, Terms> passed = new ConcurrentHashMap<>();
 
-    void check(TrinoFileSystem files, DeleteFile deletion) {
+    Terms check(TrinoFileSystem files, DeleteFile deletion) {
         if (deletion.format() != FileFormat.PARQUET
-                || deletion.parquetFileDecryptionData().isPresent()
-                || passed.contains(deletion.path())) {
-            return;
+                || deletion.parquetFileDecryptionData().isPresent()) {
+            return Terms.ANY;
+        }
+        Terms known = passed.get(deletion.path());
+        if (known != null) {
+            return known;
         }
         List<Integer> columns =
                 deletion.content() == FileContent.EQUALITY_DELETES ? deletion.equalityFieldIds() : POSITION_COLUMNS;
         var fields = ReadFields.byNumber(columns.stream().map(List::of).toList());
         long length = deletion.fileSizeInBytes();
-        Footers.with(files, Location.of(deletion.path()), length, file -> file.check(fields, 0, length, _ -> false));
-        passed.add(deletion.path());
+        Terms terms = Footers.with(
+                files, Location.of(deletion.path()), length, file -> file.check(fields, 0, length, _ -> false));
+        passed.put(deletion.path(), terms);
+        return terms;
     }
 }

@@ -8,12 +8,13 @@ import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.inject.Module;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.ForeignParquet.Terms;
 import dev.weft.sql.io.load.parquet.ReadFields;
-import dev.weft.sql.lake.folder.BatchLimit;
 import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.FolderMetastore;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.lake.folder.ReaderTerms;
 import dev.weft.sql.lake.folder.RowGroups;
 import dev.weft.sql.lake.folder.StorageSettings;
 import dev.weft.sql.spi.Overlay;
@@ -292,17 +293,20 @@ public final class IcebergFactory implements ConnectorFactory {
                 return base.createPageSource(transaction, session, split, table, credentials, columns, filter, memory);
             }
             TrinoFileSystem storage = files.apply(session, credentials);
-            file.deletes().forEach(deletion -> deletions.check(storage, deletion));
+            Terms ofDeletions = file.deletes().stream()
+                    .map(deletion -> deletions.check(storage, deletion))
+                    .reduce(Terms.ANY, Terms::and);
             ForeignParquet.Skipping reader = start -> RowGroups.isSkipped(base.createPageSource(
                     transaction,
-                    BatchLimit.of(1, session),
+                    ReaderTerms.of(ReaderTerms.ONE_ROW.and(ofDeletions), session),
                     rowGroupAt(start, file),
                     table,
                     credentials,
                     columns,
                     filter,
                     memory));
-            ConnectorSession limited = BatchLimit.of(checkFile(storage, file, columns, reader), session);
+            ConnectorSession limited =
+                    ReaderTerms.of(checkFile(storage, file, columns, reader).and(ofDeletions), session);
             ConnectorPageSource source =
                     base.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory);
             return CheckedValues.of(
@@ -319,8 +323,7 @@ public final class IcebergFactory implements ConnectorFactory {
             return base.getMemoryUsage();
         }
 
-        /** Returns how many rows a batch may have. */
-        private static int checkFile(
+        private static Terms checkFile(
                 TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns, ForeignParquet.Skipping reader) {
             Stream<List<Integer>> selected = columns.stream()
                     .map(IcebergColumnHandle.class::cast)
@@ -335,7 +338,7 @@ public final class IcebergFactory implements ConnectorFactory {
             if (read.isEmpty()
                     || part.fileFormat() != IcebergFileFormat.PARQUET
                     || part.parquetFileDecryptionData().isPresent()) {
-                return Integer.MAX_VALUE;
+                return Terms.ANY;
             }
             var fields = ReadFields.byNumber(read);
             return Footers.with(

@@ -4,11 +4,12 @@ import static dev.weft.sql.lake.parquet.TableFiles.refusal;
 
 import dev.weft.sql.io.load.parquet.FileType;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.io.load.parquet.ForeignParquet.Terms;
 import dev.weft.sql.io.load.parquet.ReadFields;
-import dev.weft.sql.lake.folder.BatchLimit;
 import dev.weft.sql.lake.folder.CheckedValues;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.lake.folder.ReaderTerms;
 import dev.weft.sql.lake.folder.RowGroups;
 import io.trino.filesystem.Location;
 import io.trino.plugin.hive.HiveColumnHandle;
@@ -63,26 +64,26 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
             }
             var converted = new ConvertedColumns(read, readings(location, file, (HiveTableHandle) table, read));
             List<HiveColumnHandle> stored = converted.stored();
-            BiFunction<Integer, HiveSplit, ConnectorPageSource> open = (batchRows, range) -> hive.createPageSource(
+            BiFunction<Terms, HiveSplit, ConnectorPageSource> open = (terms, range) -> hive.createPageSource(
                     transaction,
-                    BatchLimit.of(batchRows, session),
+                    ReaderTerms.of(terms, session),
                     range,
                     converted.unfiltered((HiveTableHandle) table),
                     credentials,
                     List.copyOf(stored),
                     converted.unfiltered(filter),
                     memory);
-            int batchRows = file.check(
+            Terms checked = file.check(
                     ReadFields.byName(stored.stream().map(CheckedReads::pathOf).toList()),
                     part.getStart(),
                     part.getStart() + part.getLength(),
-                    start -> RowGroups.isSkipped(open.apply(1, rowGroupAt(start, part))));
+                    start -> RowGroups.isSkipped(open.apply(ReaderTerms.ONE_ROW, rowGroupAt(start, part))));
             return CheckedValues.of(
                     part.getPath(),
                     read.stream()
                             .map(column -> new ColumnMetadata(column.getName(), column.getType()))
                             .toList(),
-                    converted.over(open.apply(batchRows, part)));
+                    converted.over(open.apply(checked, part)));
         });
     }
 

@@ -30,10 +30,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -83,6 +85,20 @@ public final class ForeignParquet {
         }
     }
 
+    /**
+     * How a connector may read a file that has passed its {@link #check}.
+     *
+     * @param batchRows how many rows fit in a batch, whichever come together
+     * @param believesStatistics whether a filter may skip row groups by what the footer says of them
+     */
+    public record Terms(int batchRows, boolean believesStatistics) {
+        public static final Terms ANY = new Terms(Integer.MAX_VALUE, true);
+
+        public Terms and(Terms other) {
+            return new Terms(Math.min(batchRows, other.batchRows), believesStatistics && other.believesStatistics);
+        }
+    }
+
     /** @param bytes the most that its reader holds at once */
     public record Inspected(long bytes, Callable<ParquetReader> open) {}
 
@@ -126,7 +142,13 @@ public final class ForeignParquet {
             throws IOException {
         var reader = new FooterReader(file, file.footer());
         FooterIndex index = reader.index();
-        return run(file, reader, index, memory.applyAsLong(index), work);
+        return run(file, reader, index, memory.applyAsLong(index), whole -> {
+            JoinedFiles.refuse(
+                    file,
+                    whole.footer.getParquetMetadata().getRow_groups(),
+                    index.before().extent().start());
+            return work.run(whole);
+        });
     }
 
     private static <T> T run(SizeInspection file, FooterReader reader, FooterIndex index, long bytes, Work<T> work)
@@ -184,25 +206,29 @@ public final class ForeignParquet {
     /**
      * Checks some columns, in the row groups that begin within a range of bytes, before another reader takes them up. It compares
      * their pages' checksums, if they have any, and refuses pages and rows that do not fit, unless that reader skips them.
-     *
-     * @return how many rows fit in a batch, whichever come together
      */
-    public int check(ReadFields<?> fields, long start, long end, Skipping reader) throws IOException {
+    public Terms check(ReadFields<?> fields, long start, long end, Skipping reader) throws IOException {
         Predicate<List<String>> isRead = fields.chunksIn(schema);
+        Function<BlockMetadata, List<ColumnChunkMetadata>> read = group -> group.columns().stream()
+                .filter(chunk -> isRead.test(List.of(chunk.getPath().toArray())))
+                .toList();
+        List<BlockMetadata> groups = groups(start, end - start);
+        boolean believesStatistics = groups.stream()
+                .map(read)
+                .flatMap(List::stream)
+                .noneMatch(chunk -> FooterClaims.statisticsContradictThemselves(chunk, columnOf(chunk)));
         int batchRows = BATCH_ROWS_MAX;
-        for (BlockMetadata group : groups(start, end - start)) {
-            List<ColumnChunkMetadata> read = group.columns().stream()
-                    .filter(chunk -> isRead.test(List.of(chunk.getPath().toArray())))
-                    .toList();
+        for (BlockMetadata group : groups) {
             try {
-                batchRows = Math.min(batchRows, check(read));
+                batchRows = Math.min(batchRows, check(read.apply(group)));
             } catch (TooLargeException e) {
-                if (!reader.skipsRowGroupAt(group.columns().getFirst().getStartingPos())) {
+                if (!believesStatistics
+                        || !reader.skipsRowGroupAt(group.columns().getFirst().getStartingPos())) {
                     throw e;
                 }
             }
         }
-        return batchRows;
+        return new Terms(batchRows, believesStatistics);
     }
 
     /** Only the chunks that may take more than their share are read in full, which those of most files cannot. */
@@ -226,16 +252,11 @@ public final class ForeignParquet {
     }
 
     private ChunkInspection pagesOf(ColumnChunkMetadata chunk, long pageBytesMax) {
-        return new ChunkInspection(
-                inspection, chunk, schema.getColumnDescription(chunk.getPath().toArray()), pageBytesMax);
+        return new ChunkInspection(inspection, chunk, columnOf(chunk), pageBytesMax);
     }
 
-    /** Reads all that lies between the pages and the footer, which may be much. */
-    public void checkIsOneFile() throws IOException {
-        long pagesEnd =
-                rowGroups().stream().mapToLong(group -> group.pages().end()).reduce(0, Math::max);
-        JoinedFiles.refuseSeamIn(
-                inspection, new Extent(pagesEnd, index.before().extent().start()));
+    private ColumnDescriptor columnOf(ColumnChunkMetadata chunk) {
+        return schema.getColumnDescription(chunk.getPath().toArray());
     }
 
     /** The row groups that have rows. */
@@ -253,11 +274,18 @@ public final class ForeignParquet {
 
     /** A row group without rows may have no pages either, and then its offsets point nowhere. */
     private List<BlockMetadata> groups(long start, long length) throws IOException {
-        return hasRows()
-                ? footer.getBlocks(start, length).stream()
-                        .filter(group -> group.rowCount() != 0)
-                        .toList()
-                : List.of();
+        if (!hasRows()) {
+            return List.of();
+        }
+        List<BlockMetadata> groups = footer.getBlocks(start, length).stream()
+                .filter(group -> group.rowCount() != 0)
+                .toList();
+        for (BlockMetadata group : groups) {
+            for (ColumnChunkMetadata chunk : group.columns()) {
+                FooterClaims.requireValuesFor(group.rowCount(), chunk, columnOf(chunk));
+            }
+        }
+        return groups;
     }
 
     /** Prepares to read all columns as they are stored. */
@@ -337,7 +365,7 @@ public final class ForeignParquet {
         };
     }
 
-    private static Extent extent(RowGroup group) {
+    static Extent extent(RowGroup group) {
         var bounds = new LongSummaryStatistics();
         for (ColumnChunk column : group.getColumns()) {
             ColumnMetaData chunk = column.getMeta_data();
