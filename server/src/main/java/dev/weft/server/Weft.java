@@ -13,6 +13,7 @@ import dev.weft.server.backup.BackupsCommand;
 import dev.weft.server.backup.RestoreCommand;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Interruption;
 import dev.weft.server.cli.LocalPaths;
 import dev.weft.server.cli.LocaleText;
 import dev.weft.server.demo.DemoCommand;
@@ -100,7 +101,9 @@ public final class Weft {
                 .getCommandSpec()
                 .usageMessage()
                 .footer("  bench        Runs a benchmark.", "  faults       Checks the promises while nodes fail.");
-        System.exit(commandLine.execute(arguments));
+        int status = commandLine.execute(arguments);
+        Interruption.commandHasEnded();
+        System.exit(status);
     }
 
     /** Reading every command's options would be a good part of a short command's time, so only the one that is named is read. */

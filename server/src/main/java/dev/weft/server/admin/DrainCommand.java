@@ -6,6 +6,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.Interruption;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -69,6 +70,8 @@ public final class DrainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        Interruption.advise(
+                () -> "The node may or may not be draining, which goes on by itself: weft status tells which");
         return server.inTurn(this::drain);
     }
 

@@ -7,6 +7,7 @@ import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.cluster.rpc.SocketRpc;
 import dev.weft.server.cli.CommandException;
+import dev.weft.server.cli.Interruption;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,8 @@ public final class RecoverCommand implements Runnable {
         if ((warnOfMissingFiles(addresses, secret, encrypt) || moveMayLose) && !yes && !operatorAgrees()) {
             throw new CommandException("nothing was recovered; to go on all the same, answer yes or give --yes");
         }
+        Interruption.advise(
+                () -> "The recovery may or may not have been made: weft status tells whether the gateways serve");
         CatalogRecovery.force(addresses, secret, encrypt).forEach(System.out::println);
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.server.backup;
 
 import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.Interruption;
 import dev.weft.sql.io.backup.BackupOrder;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -36,6 +37,7 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        Interruption.advise(() -> "The backup may or may not get finished: weft backups lists those that are whole");
         return server.inTurn(
                 new JobFollower(target.order(new BackupOrder.Take(keep, replace, target.isLocalFolder()))));
     }

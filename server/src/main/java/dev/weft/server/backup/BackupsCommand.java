@@ -1,6 +1,7 @@
 package dev.weft.server.backup;
 
 import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.Interruption;
 import dev.weft.sql.io.backup.BackupOrder;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -33,6 +34,7 @@ public final class BackupsCommand {
             @Mixin TargetOptions target,
             @Option(names = "--keep", paramLabel = "COUNT", required = true, description = "How many stay.") int keep)
             throws IOException, SQLException {
+        Interruption.advise(() -> "Some backups may or may not have been deleted: the same command does what is left");
         return server.inTurn(new JobFollower(target.order(new BackupOrder.Expire(keep))));
     }
 }

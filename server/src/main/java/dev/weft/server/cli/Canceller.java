@@ -17,12 +17,13 @@ public final class Canceller {
     private volatile boolean cancelled;
 
     public Canceller() {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::cancel));
+        Interruption.cancels(this::cancel);
     }
 
     public <S extends Statement> S follow(S statement) {
         cancelled = false;
         running = statement;
+        Interruption.holdIfBegun();
         return statement;
     }
 

@@ -97,10 +97,11 @@ public final class GatewayOptions {
         }
     }
 
-    /** Does work that is not safe to repeat. If the gateway is lost, the user gets the advice. */
+    /** Does work that is not safe to repeat. If the gateway is lost, or the command is interrupted, the user gets the advice. */
     public <T> T once(GatewayWatchdog.Work<T> work, Supplier<String> advice) throws IOException, SQLException {
         var gatewayWatchdog = new GatewayWatchdog(gateway());
         try (gatewayWatchdog) {
+            Interruption.advise(advice);
             return gatewayWatchdog.guard(work);
         } catch (GatewayLost e) {
             throw e.advising(advice.get());

@@ -59,6 +59,7 @@ public final class GatewayWatchdog implements AutoCloseable {
             }
         });
         CompletableFuture.anyOf(outcome, loss).exceptionally(_ -> null).join();
+        Interruption.holdIfBegun();
         if (outcome.isDone()) {
             return result(outcome);
         }

@@ -75,6 +75,7 @@ public final class OutputFile {
                 return server.once(gateway -> source.write(gateway, out), () -> INCOMPLETE);
             }
         }
+        Interruption.advise(() -> target + " is either whole or as it was before");
         T result = server.inTurn(gateway -> {
             try (OutputStream out = open()) {
                 return source.write(gateway, out);

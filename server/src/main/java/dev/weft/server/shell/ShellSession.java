@@ -12,6 +12,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -28,6 +29,7 @@ public final class ShellSession implements AutoCloseable {
     private final Canceller canceller = new Canceller();
     private OutputFormat format;
     private Optional<Terminal> screen = Optional.empty();
+    private volatile String standing = "No statement was sent.";
 
     public ShellSession(Gateway gateway, OutputFormat format) throws SQLException {
         this.gateway = gateway;
@@ -42,16 +44,28 @@ public final class ShellSession implements AutoCloseable {
      */
     public boolean run(String script, String source) throws IOException {
         try (var gatewayWatchdog = new GatewayWatchdog(gateway)) {
-            for (Piece statement : StatementSplitter.split(script).all()) {
+            List<Piece> statements = StatementSplitter.split(script).all();
+            for (int index = 0; index < statements.size(); index++) {
+                Piece statement = statements.get(index);
+                standing = (index == 0
+                                ? ""
+                                : "Statement %s was under way, and those before it have run. ".formatted(index + 1))
+                        + cancellation(statement);
                 if (!run(statement, source, gatewayWatchdog)) {
                     return false;
                 }
             }
+            standing = "Every statement has run.";
             return true;
         } catch (GatewayLost e) {
             System.err.println("Error: " + e.getMessage());
             return false;
         }
+    }
+
+    /** What may have become of the script, if the program ends now. Any thread may call this. */
+    String standing() {
+        return standing;
     }
 
     /** Cancels the running statement. Any thread may call this. */
@@ -93,9 +107,8 @@ public final class ShellSession implements AutoCloseable {
             }
             return true;
         } catch (SQLException e) {
-            problem = canceller.wasCancelled()
-                    ? cancellation(piece, watch)
-                    : ErrorReport.of(Gateway.describe(e), piece, source);
+            problem =
+                    canceller.wasCancelled() ? cancellation(piece) : ErrorReport.of(Gateway.describe(e), piece, source);
         } catch (GatewayLost e) {
             problem =
                     ErrorReport.of(e.getMessage() + ". The statement may or may not have taken effect", piece, source);
@@ -141,9 +154,9 @@ public final class ShellSession implements AutoCloseable {
         return String.format(Locale.ROOT, count == 1 ? "%d row" : "%,d rows", count);
     }
 
-    private static String cancellation(Piece piece, Optional<TrainingWatch> watch) {
-        return watch.map(training ->
-                        "No longer waiting. The job goes on; STOP TRAINING " + training.model() + " ends it.")
+    private static String cancellation(Piece piece) {
+        return TrainingWatch.modelOf(piece.sql())
+                .map(model -> "No longer waiting. The job goes on; STOP TRAINING " + model + " ends it.")
                 .orElse(
                         READING.matcher(piece.sql()).lookingAt()
                                 ? "Cancelled."

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.GatewayOptions;
+import dev.weft.server.cli.Interruption;
 import dev.weft.server.cli.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ public final class SqlCommand implements Callable<Integer> {
     public Integer call() throws IOException, SQLException {
 
         try (var session = new ShellSession(server.gateway(), format)) {
+            Interruption.advise(session::standing);
             if (script.text != null) {
                 return session.run(script.text, "") ? 0 : 1;
             }

@@ -35,17 +35,16 @@ public final class TrainingWatch implements AutoCloseable {
 
     /** Starts to watch, if the statement is a TRAIN. */
     static Optional<TrainingWatch> of(String sql, Gateway gateway) {
-        Matcher train = TRAIN.matcher(sql);
-        if (!train.lookingAt()) {
-            return Optional.empty();
-        }
-        var watch = new TrainingWatch(train.group(1), gateway);
-        Thread.ofPlatform().daemon().start(watch::follow);
-        return Optional.of(watch);
+        return modelOf(sql).map(model -> {
+            var watch = new TrainingWatch(model, gateway);
+            Thread.ofPlatform().daemon().start(watch::follow);
+            return watch;
+        });
     }
 
-    String model() {
-        return model;
+    static Optional<String> modelOf(String sql) {
+        Matcher train = TRAIN.matcher(sql);
+        return train.lookingAt() ? Optional.of(train.group(1)) : Optional.empty();
     }
 
     private void follow() {
