@@ -28,7 +28,7 @@ rows = pyarrow.table(
     }
 )
 folder = sys.argv[1]
-polars.from_arrow(rows).write_parquet(f"{folder}/polars-runs.parquet", row_group_size=60, data_page_size=160)
+polars.from_arrow(rows).write_parquet(f"{folder}/polars-runs.parquet", row_group_size=100, data_page_size=160)
 pyarrow.parquet.write_table(
     rows, f"{folder}/pyarrow-runs.parquet", row_group_size=40, max_rows_per_page=20, write_page_index=True
 )

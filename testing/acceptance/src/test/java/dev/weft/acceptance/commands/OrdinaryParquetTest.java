@@ -148,7 +148,7 @@ final class OrdinaryParquetTest {
         isRefused("garbled", "it is damaged, or uses a part of the Parquet format that Weft cannot read");
     }
 
-    /** Polars' index of pages says of a page with a NaN that it holds only NULLs. The files are from write_parquet.py. */
+    /** Polars' index of pages says of a page with a NaN that it holds only NULLs, and its bounds leave that page out. The files are from write_parquet.py. */
     @ParameterizedTest
     @ValueSource(strings = {"polars", "pyarrow", "duckdb"})
     void aFilterKeepsTheRowsThatALoadHas(String writer) throws IOException {
@@ -156,6 +156,9 @@ final class OrdinaryParquetTest {
         hasRows(writer, "SELECT format('%s %s %s', count(*), count(d), count_if(is_nan(r))) FROM $", "120 99 32");
         assertThat(sql.rows("TABLE %s EXCEPT TABLE ordinary.main.%1$s".formatted(writer)))
                 .isEmpty();
+
+        String join = "SELECT count(*) FROM ordinary.main.%s JOIN (SELECT min(d) d FROM %1$s WHERE d < 1) USING (d)";
+        assertThat(sql.longValue(join.formatted(writer))).isEqualTo(19);
 
         List<String> filters = new ArrayList<>(List.of("u > 1", "n < 0", "s > 'z'", "s = ''", "s IS NULL"));
         for (String column : List.of("d", "r", "place.x")) {

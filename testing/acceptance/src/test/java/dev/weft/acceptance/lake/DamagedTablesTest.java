@@ -169,13 +169,15 @@ final class DamagedTablesTest {
         assertThatThrownBy(() -> lake.ids(table)).hasMessageContaining("_weft_files.json is damaged");
     }
 
-    @Test
-    void aFileOfParquetThatIsReplacedDuringAStatementFailsIt() throws IOException {
-        lake.on("parquet.main.other", "CREATE TABLE # AS SELECT 2 id");
-        lake.on("parquet.main.replaced", "CREATE TABLE # AS SELECT 1 id");
-        Path other = lake.file(lake.sql().value("SELECT \"$path\" FROM parquet.main.other"));
+    @ParameterizedTest
+    @CsvSource({"replaced, ''", "limited, LIMIT 1"})
+    void aFileOfParquetThatIsReplacedDuringAStatementFailsIt(String name, String limit) throws IOException {
+        String table = "parquet.main." + name;
+        lake.on(table + "_other", "CREATE TABLE # AS SELECT 2 id");
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        Path other = lake.file(lake.sql().value("SELECT \"$path\" FROM " + table + "_other"));
         Path file = Files.setLastModifiedTime(
-                lake.file(lake.sql().value("SELECT \"$path\" FROM parquet.main.replaced")), FileTime.fromMillis(0));
+                lake.file(lake.sql().value("SELECT \"$path\" FROM " + table)), FileTime.fromMillis(0));
         lake.store().follow((request, server) -> {
             if (request.line().endsWith(".parquet")) {
                 lake.heal();
@@ -184,7 +186,8 @@ final class DamagedTablesTest {
             return server.call();
         });
 
-        assertThatThrownBy(() -> lake.ids("parquet.main.replaced")).hasMessageContaining("has been changed");
+        assertThatThrownBy(() -> lake.sql().run("SELECT id FROM %s %s".formatted(table, limit)))
+                .hasMessageContaining("has been changed");
     }
 
     @Test

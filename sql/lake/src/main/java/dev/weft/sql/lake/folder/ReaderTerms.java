@@ -3,7 +3,12 @@ package dev.weft.sql.lake.folder;
 import com.google.common.reflect.Reflection;
 import dev.weft.sql.io.load.parquet.ForeignParquet.Terms;
 import dev.weft.sql.spi.Overlay;
+import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.DynamicFilter;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Holds a connector to the terms on which one file may be read, whatever the session says. */
 public final class ReaderTerms {
@@ -11,6 +16,14 @@ public final class ReaderTerms {
     public static final Terms ONE_ROW = new Terms(1, true);
 
     private ReaderTerms() {}
+
+    /** The columns that a scan is filtered by, or may come to be. */
+    public static <C extends ColumnHandle> Stream<C> filtered(
+            Class<C> kind, TupleDomain<C> own, DynamicFilter ofJoins) {
+        return Stream.concat(
+                own.getDomains().orElse(Map.of()).keySet().stream(),
+                ofJoins.getColumnsCovered().stream().map(kind::cast));
+    }
 
     public static ConnectorSession of(Terms terms, ConnectorSession session) {
         return Reflection.newProxy(ConnectorSession.class, (_, method, arguments) -> {

@@ -37,7 +37,7 @@ final class DeleteFileCheck {
         var fields = ReadFields.byNumber(columns.stream().map(List::of).toList());
         long length = deletion.fileSizeInBytes();
         Terms terms = Footers.with(
-                files, Location.of(deletion.path()), length, file -> file.check(fields, 0, length, _ -> false));
+                files, Location.of(deletion.path()), length, file -> file.check(fields, fields, 0, length, _ -> false));
         passed.put(deletion.path(), terms);
         return terms;
     }

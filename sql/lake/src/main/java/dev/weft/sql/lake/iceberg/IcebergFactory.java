@@ -29,6 +29,7 @@ import io.trino.plugin.iceberg.IcebergConnectorFactory;
 import io.trino.plugin.iceberg.IcebergFileFormat;
 import io.trino.plugin.iceberg.IcebergFileSystemFactory;
 import io.trino.plugin.iceberg.IcebergSplit;
+import io.trino.plugin.iceberg.IcebergTableHandle;
 import io.trino.plugin.iceberg.catalog.IcebergHiveMetastoreModule;
 import io.trino.plugin.iceberg.catalog.IcebergTableOperationsProvider;
 import io.trino.plugin.iceberg.catalog.TrinoCatalogFactory;
@@ -305,8 +306,12 @@ public final class IcebergFactory implements ConnectorFactory {
                     columns,
                     filter,
                     memory));
-            ConnectorSession limited =
-                    ReaderTerms.of(checkFile(storage, file, columns, reader).and(ofDeletions), session);
+            var filtered = ReadFields.byNumber(ReaderTerms.filtered(
+                            IcebergColumnHandle.class, ((IcebergTableHandle) table).getUnenforcedPredicate(), filter)
+                    .map(ValueChecking::pathOf)
+                    .toList());
+            ConnectorSession limited = ReaderTerms.of(
+                    checkFile(storage, file, columns, filtered, reader).and(ofDeletions), session);
             ConnectorPageSource source =
                     base.createPageSource(transaction, limited, split, table, credentials, columns, filter, memory);
             return CheckedValues.of(
@@ -324,12 +329,13 @@ public final class IcebergFactory implements ConnectorFactory {
         }
 
         private static Terms checkFile(
-                TrinoFileSystem files, IcebergSplit part, List<ColumnHandle> columns, ForeignParquet.Skipping reader) {
-            Stream<List<Integer>> selected = columns.stream()
-                    .map(IcebergColumnHandle.class::cast)
-                    .map(column -> Stream.concat(
-                                    Stream.of(column.getBaseColumnIdentity().getId()), column.getPath().stream())
-                            .toList());
+                TrinoFileSystem files,
+                IcebergSplit part,
+                List<ColumnHandle> columns,
+                ReadFields<?> filtered,
+                ForeignParquet.Skipping reader) {
+            Stream<List<Integer>> selected =
+                    columns.stream().map(IcebergColumnHandle.class::cast).map(ValueChecking::pathOf);
             // The connector also reads the columns by whose values rows were deleted.
             Stream<List<Integer>> compared = part.deletes().stream()
                     .flatMap(deletion -> deletion.equalityFieldIds().stream())
@@ -345,7 +351,12 @@ public final class IcebergFactory implements ConnectorFactory {
                     files,
                     Location.of(part.path()),
                     part.fileSize(),
-                    file -> file.check(fields, part.start(), part.start() + part.length(), reader));
+                    file -> file.check(fields, filtered, part.start(), part.start() + part.length(), reader));
+        }
+
+        private static List<Integer> pathOf(IcebergColumnHandle column) {
+            return Stream.concat(Stream.of(column.getBaseColumnIdentity().getId()), column.getPath().stream())
+                    .toList();
         }
 
         private static IcebergSplit rowGroupAt(long start, IcebergSplit part) {

@@ -75,6 +75,12 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                     memory);
             Terms checked = file.check(
                     ReadFields.byName(stored.stream().map(CheckedReads::pathOf).toList()),
+                    ReadFields.byName(ReaderTerms.filtered(
+                                    HiveColumnHandle.class,
+                                    ((HiveTableHandle) table).getCompactEffectivePredicate(),
+                                    filter)
+                            .map(CheckedReads::pathOf)
+                            .toList()),
                     part.getStart(),
                     part.getStart() + part.getLength(),
                     start -> RowGroups.isSkipped(open.apply(ReaderTerms.ONE_ROW, rowGroupAt(start, part))));

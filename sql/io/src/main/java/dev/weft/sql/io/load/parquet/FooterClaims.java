@@ -4,6 +4,7 @@ import io.trino.parquet.metadata.ColumnChunkMetadata;
 import java.io.IOException;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /** Holds what a footer says of a column's chunk against the rest of the footer. A count or a filter may be answered from it alone. */
 final class FooterClaims {
@@ -17,8 +18,17 @@ final class FooterClaims {
         }
     }
 
-    /** Such a file is still read, since its rows do not depend on its statistics. */
-    static boolean statisticsContradictThemselves(ColumnChunkMetadata chunk, ColumnDescriptor column) {
+    /**
+     * A file whose statistics are false is still read, since its rows do not depend on them. Polars leaves each page that has a NaN out of
+     * its row group's bounds, and nothing in the footer shows that.
+     */
+    static boolean hasCredibleStatistics(String writer, ColumnChunkMetadata chunk, ColumnDescriptor column) {
+        PrimitiveTypeName type = column.getPrimitiveType().getPrimitiveTypeName();
+        boolean isFloating = type == PrimitiveTypeName.FLOAT || type == PrimitiveTypeName.DOUBLE;
+        return !(isFloating && writer.startsWith("Polars")) && !statisticsContradictThemselves(chunk, column);
+    }
+
+    private static boolean statisticsContradictThemselves(ColumnChunkMetadata chunk, ColumnDescriptor column) {
         Statistics<?> statistics = chunk.getStatistics();
         if (statistics == null) {
             return false;

@@ -2,6 +2,7 @@ package dev.weft.sql.io.load.parquet;
 
 import static io.trino.memory.context.AggregatedMemoryContext.newSimpleAggregatedMemoryContext;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -206,17 +207,18 @@ public final class ForeignParquet {
     /**
      * Checks some columns, in the row groups that begin within a range of bytes, before another reader takes them up. It compares
      * their pages' checksums, if they have any, and refuses pages and rows that do not fit, unless that reader skips them.
+     *
+     * @param filtered those by whose statistics that reader might skip row groups
      */
-    public Terms check(ReadFields<?> fields, long start, long end, Skipping reader) throws IOException {
-        Predicate<List<String>> isRead = fields.chunksIn(schema);
-        Function<BlockMetadata, List<ColumnChunkMetadata>> read = group -> group.columns().stream()
-                .filter(chunk -> isRead.test(List.of(chunk.getPath().toArray())))
-                .toList();
+    public Terms check(ReadFields<?> fields, ReadFields<?> filtered, long start, long end, Skipping reader)
+            throws IOException {
+        Function<BlockMetadata, List<ColumnChunkMetadata>> read = chunksOf(fields);
         List<BlockMetadata> groups = groups(start, end - start);
+        String writer = Strings.nullToEmpty(footer.getFileMetaData().getCreatedBy());
         boolean believesStatistics = groups.stream()
-                .map(read)
+                .map(chunksOf(filtered))
                 .flatMap(List::stream)
-                .noneMatch(chunk -> FooterClaims.statisticsContradictThemselves(chunk, columnOf(chunk)));
+                .allMatch(chunk -> FooterClaims.hasCredibleStatistics(writer, chunk, columnOf(chunk)));
         int batchRows = BATCH_ROWS_MAX;
         for (BlockMetadata group : groups) {
             try {
@@ -229,6 +231,13 @@ public final class ForeignParquet {
             }
         }
         return new Terms(batchRows, believesStatistics);
+    }
+
+    private Function<BlockMetadata, List<ColumnChunkMetadata>> chunksOf(ReadFields<?> fields) {
+        Predicate<List<String>> isWanted = fields.chunksIn(schema);
+        return group -> group.columns().stream()
+                .filter(chunk -> isWanted.test(List.of(chunk.getPath().toArray())))
+                .toList();
     }
 
     /** Only the chunks that may take more than their share are read in full, which those of most files cannot. */
