@@ -14,17 +14,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Trino's own Python client, with SQLAlchemy and pandas, and the parser that Superset and Ibis use. */
+/** Trino's own Python client, with SQLAlchemy, pandas and Ibis, whose parser Superset uses too. */
 final class PythonTest {
     private static final Path PYTHON = Distribution.sourceRoot().resolve("build/python/bin/python");
     private static final Path SCRIPTS = Distribution.sourceRoot().resolve("testing/acceptance/src/test/python");
     private static final Pattern EXAMPLE = Pattern.compile("(?ms)^```python\\n(.*?)^```");
 
-    /** sqlglot cannot read the table functions of the same names, which is why these exist. */
-    private static final Pattern SCALAR_SCORING = Pattern.compile("(?<!TABLE\\()\\b(predict|explain_prediction)\\(");
+    private static final Pattern SCALAR_SCORING =
+            Pattern.compile("(?<!TABLE\\((system\\.)?)\\b(predict|explain_prediction)\\(");
 
     @BeforeAll
     static void needsPython() {
@@ -32,22 +33,28 @@ final class PythonTest {
     }
 
     @Test
-    void theExampleOfTheManualRuns() throws IOException {
+    void theExamplesOfTheManualRun() throws IOException {
         Document page = Document.in("docs").stream()
                 .filter(document -> document.toString().endsWith("clients.md"))
                 .findFirst()
                 .orElseThrow();
-        String example =
-                EXAMPLE.matcher(page.text()).results().findFirst().orElseThrow().group(1);
-        String here = example.replaceFirst("trino://[^\"]+", url("python_example"));
+        String example = EXAMPLE.matcher(page.text())
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining());
+        String here = example.replaceAll("trino://[^\"]+", url("python_example"));
         assertThat(here).isNotEqualTo(example);
         try (Sql sql = LocalCluster.shared().connectToNewSchema("python_example")) {
             try {
                 DocumentsTest.statementsOf(page).forEach(sql::run);
-                assertThat(python(List.of("-c", here + "print(risks.risk.between(0, 1).sum())"))
+                assertThat(python(
+                                        List.of(
+                                                "-c",
+                                                here
+                                                        + "print(risks.risk.between(0, 1).sum(), scores.prediction.count(), heavier.risk.between(0, 1).sum())"))
                                 .lines())
                         .last()
-                        .isEqualTo(String.valueOf(sql.longValue("SELECT count(*) FROM december")));
+                        .isEqualTo("%s %1$s %1$s".formatted(sql.longValue("SELECT count(*) FROM december")));
             } finally {
                 sql.run("DROP MODEL IF EXISTS late");
             }
@@ -74,7 +81,11 @@ final class PythonTest {
                     .filter(SCALAR_SCORING.asPredicate())
                     .forEach(words::add);
         }
-        assertThat(python(words).lines()).isNotEmpty().hasSize(words.size() - 1).allMatch(SCALAR_SCORING.asPredicate());
+        assertThat(python(words).lines())
+                .isNotEmpty()
+                .hasSize(words.size() - 1)
+                .allMatch(SCALAR_SCORING.asPredicate())
+                .noneMatch(sent -> sent.contains("(MODEL "));
     }
 
     private static String url(String schema) {
