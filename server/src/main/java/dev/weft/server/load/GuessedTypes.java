@@ -94,6 +94,9 @@ final class GuessedTypes {
         }
         return guess.strayAmongNumbers()
                 .map(value -> keptAsText(name, value + flawOf(value)))
+                .or(() -> guess.stray()
+                        .flatMap(value ->
+                                TextReader.doubtOfSpan(value.value()).map(why -> keptAsText(name, value + " " + why))))
                 .orElse(TEXT);
     }
 
@@ -104,10 +107,17 @@ final class GuessedTypes {
         if (stray.value().matches("[-+]?\\d+(\\.\\d+)?")) {
             return " may be a code; if it is a number, add --codes-as-numbers";
         }
-        boolean hasDigits = stray.value().chars().anyMatch(Character::isDigit);
-        return " is no plain number"
-                + TextReader.adviceOnMark(stray.value())
-                        .orElse(hasDigits ? "" : "; if it means NULL, add " + stray.asNull());
+        return " is no plain number" + TextReader.adviceOnMark(stray.value()).orElseGet(() -> adviceOn(stray));
+    }
+
+    private static String adviceOn(Sighting stray) {
+        if (stray.value().chars().noneMatch(Character::isDigit)) {
+            return "; if it means NULL, add " + stray.asNull() + ", and if it is a unit, leave its line out";
+        }
+        if (stray.value().chars().anyMatch(c -> c == '\u2212' || (c > 127 && Character.isDigit(c)))) {
+            return "; write its sign and digits in ASCII";
+        }
+        return stray.value().matches("\\(.*\\)|.*\\d-") ? "; if it is negative, put a minus before it" : "";
     }
 
     private String keptAsText(String name, String reason) {

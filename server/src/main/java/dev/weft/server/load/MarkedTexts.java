@@ -21,11 +21,15 @@ final class MarkedTexts {
                 .keySet();
     }
 
+    /** Whether the file has the header by which an unload signs it. */
+    static boolean isUnloaded(CsvCutter file, CsvDialect dialect) {
+        return dialect.delimiter() == ',' && new HeaderQuotes(file.header(), file::hasQuotedName).isSigned();
+    }
+
     /** @param guesses in the order of the header */
     static Set<String> inCsv(CsvCutter file, CsvDialect dialect, SequencedMap<String, ColumnGuess> guesses) {
         var header = new HeaderQuotes(file.header(), file::hasQuotedName);
-        if (dialect.delimiter() != ','
-                || !header.isSigned()
+        if (!isUnloaded(file, dialect)
                 || guesses.values().stream().anyMatch(guess -> guess.marks().hasHabit())) {
             return Set.of();
         }

@@ -19,6 +19,7 @@ import dev.weft.sql.io.load.text.Doubts;
 import dev.weft.sql.io.load.text.FolderColumns;
 import dev.weft.sql.io.load.text.LineCutter;
 import dev.weft.sql.io.load.text.RecordCutter;
+import dev.weft.sql.io.load.text.Sighting;
 import dev.weft.sql.io.load.text.Spellings;
 import dev.weft.sql.io.load.text.TextPass;
 import java.io.IOException;
@@ -97,6 +98,9 @@ final class TextFiles implements InputFiles {
                     progress.accept(input.raw().getCount() - reported);
                     reported = input.raw().getCount();
                 }
+                survey.flatMap(CsvSurvey::endFile)
+                        .filter(_ -> !options.keepsTotal && !isUnloaded(cutter))
+                        .ifPresent(TextFiles::refuseTotal);
             } catch (IOException e) {
                 throw TextInput.unreadable(file, e);
             }
@@ -118,7 +122,9 @@ final class TextFiles implements InputFiles {
             conventions = conventions.in(guessed.order());
             // No string of JSON is guessed to be a number.
             if (dialect.isPresent()) {
-                doubts(guessed.types(), upload, statements).all(false).forEach(guessed::keepAsText);
+                Doubts doubts = doubts(guessed.types(), upload, statements);
+                doubts.all(false).forEach(guessed::keepAsText);
+                noteOnFraction(doubts, guessed.types()).ifPresent(notes::add);
             }
             guessed.checkNoneMayMeanNull();
             types.putAll(guessed.types());
@@ -133,7 +139,9 @@ final class TextFiles implements InputFiles {
         survey.ifPresent(seen -> notes.addAll(seen.notes()));
         folders().names().forEach(name -> types.putIfAbsent(name, target.folderType(name, files, conventions)));
         if (!target.isNew()) {
-            doubts(types, upload, statements).all(true).forEach(TextFiles::refuse);
+            Doubts doubts = doubts(types, upload, statements);
+            doubts.all(true).forEach(TextFiles::refuse);
+            noteOnFraction(doubts, types).ifPresent(notes::add);
         }
         if (options.badRowsMax > 0) {
             Path file = Objects.requireNonNullElse(options.badRowsFile, Path.of(target.table() + BadRows.ENDING));
@@ -188,6 +196,22 @@ final class TextFiles implements InputFiles {
     private static void refuse(Doubts.Doubt doubt) {
         throw new CommandException("%s, column %s: '%s' %s"
                 .formatted(doubt.value().place(), doubt.column(), doubt.value().value(), doubt.why()));
+    }
+
+    private static void refuseTotal(Sighting label) {
+        throw new CommandException(
+                "%s: the last row, '%s', may sum up the others; leave it out, as with head -n -1, or add --keep-total if it is data"
+                        .formatted(label.place(), label.value()));
+    }
+
+    private boolean isUnloaded(RecordCutter cutter) {
+        return cutter instanceof CsvCutter csv && MarkedTexts.isUnloaded(csv, dialect.orElseThrow());
+    }
+
+    private Optional<String> noteOnFraction(Doubts doubts, Map<String, String> types) {
+        return doubts.assumedFraction(column -> !"varchar".equals(types.get(column)))
+                .filter(_ -> !isUnloaded(firstCutter))
+                .map(doubt -> "In the column %s, %s %s.".formatted(doubt.column(), doubt.value(), doubt.why()));
     }
 
     /** No file can show that its first line is a header: a word above numbers may be a missing value. */

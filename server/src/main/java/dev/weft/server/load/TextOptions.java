@@ -1,5 +1,6 @@
 package dev.weft.server.load;
 
+import dev.weft.sql.io.load.text.BinaryText;
 import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.DateOrder;
@@ -42,6 +43,15 @@ final class TextOptions {
     @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read dates such as 03/04/2026.")
     DateOrder dateOrder = DateOrder.UNKNOWN;
 
+    @Option(names = "--binary", paramLabel = "hex|base64", description = "How a varbinary is spelled. Default: hex.")
+    BinaryText binary = BinaryText.UNKNOWN;
+
+    /**
+     * This admits a last row that is labelled as a total, which is no gain in speed. It is off because such a row doubles every sum. Turn it on when the label is a name or a category. See journal/meaning-of-values.md.
+     */
+    @Option(names = "--keep-total", description = "Loads a last row that is labelled Total or the like.")
+    boolean keepsTotal;
+
     /**
      * This loads the good rows of a file that has bad ones. It is off so that a load takes all rows or none, and
      * finding the bad ones takes a pass of its own. Set it for a file with a few faults that you can mend later. See
@@ -70,7 +80,7 @@ final class TextOptions {
     List<String> columns = List.of();
 
     Conventions conventions(List<InputFile> files) {
-        var conventions = new Conventions(dateOrder, decimalMark, nulls, codesAreNumbers);
+        var conventions = new Conventions(dateOrder, decimalMark, nulls, codesAreNumbers).with(binary);
         for (String key : files.getFirst().partition().keySet()) {
             conventions = conventions.besideFolders(InputFile.folderValues(files, key));
         }

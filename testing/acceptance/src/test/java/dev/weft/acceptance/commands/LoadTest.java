@@ -581,6 +581,69 @@ final class LoadTest {
     }
 
     @Test
+    void aColumnThatStaysTextIsToldWhatItsNumbersLack() throws IOException {
+        assertThat(load("dressed", write("dressed.csv", "a,b,c\n1,1,kg\n2,2,1\n\u22123,(3),2\n"))
+                        .orThrow()
+                        .out())
+                .contains("sign and digits in ASCII", "put a minus before it", "if it is a unit, leave its line out");
+    }
+
+    @Test
+    void aNightShiftIsNoTimeWithAZone() throws IOException {
+        Path file = write("shifts.csv", "id,shift\n1,2026-03-14 22:00-06:00\n");
+        assertThat(load("shifts", file).orThrow().out())
+                .contains("shift varchar", "'2026-03-14 22:00-06:00'", "may be a span of hours");
+        sql.execute("CREATE TABLE instants (id bigint, shift timestamp with time zone)");
+        assertThat(load("instants", file).messages()).contains("line 2", "may be a span of hours");
+    }
+
+    @Test
+    void base64IsNotTakenForHexadecimal() throws IOException {
+        sql.execute("CREATE TABLE blobs (id bigint, b varbinary, more array(varbinary))");
+        Path either = write("either.csv", "id,b\n1,AAAA\n");
+        Path nested = write("either.jsonl", "{\"id\": 2, \"more\": [\"AAEC\"]}\n");
+        assertThat(load("blobs", either).messages()).contains("line 2", "'AAAA'", "--binary hex or base64");
+        assertThat(load("blobs", nested).messages()).contains("'AAEC'", "--binary hex or base64");
+        assertThat(load("blobs", write("plainly.csv", "id,b\n1,aGk=\n")).messages())
+                .contains("--binary base64");
+
+        load("blobs", either, Path.of("--binary=base64")).orThrow();
+        load("blobs", nested, Path.of("--binary=base64")).orThrow();
+        load("blobs", write("hex.csv", "id,b\n3,AAAA\n4,0A\n")).orThrow();
+        assertThat(sql.column("SELECT to_hex(coalesce(b, more[1])) FROM blobs ORDER BY id"))
+                .containsExactly("000000", "000102", "AAAA", "0A");
+    }
+
+    @Test
+    void aPointThatMayGroupThousandsIsNeverReadInSilence() throws IOException {
+        assertThat(load("pointed", write("commas.csv", "id,v\n1,1.250\n"))
+                        .orThrow()
+                        .out())
+                .contains("v double", "'1.250'", "line 2) was read as a fraction", "--decimal-mark comma");
+        assertThat(load("pointed", write("tabs.tsv", "id\tv\n2\t1.250\n")).messages())
+                .contains("'1.250' may have a point between its thousands");
+        assertThat(load("pointed", write("sure.csv", "id,v\n3,1.250\n4,0.5\n"))
+                        .orThrow()
+                        .out())
+                .doesNotContain("fraction");
+    }
+
+    @Test
+    void aClosingTotalIsLoadedOnlyIfItIsData() throws IOException {
+        Path sheet = write("sheet.csv", "firm,n\nShell,1\nEni,2\nTotal,3\n,\n");
+        assertThat(load("firms", sheet, write("next.csv", "firm,n\nBP,4\n")).messages())
+                .contains("sheet.csv, line 4", "'Total'", "--keep-total");
+        load("firms", sheet, Path.of("--keep-total")).orThrow();
+
+        Path unloaded = dir.resolve("firms.csv");
+        LocalCluster.shared()
+                .weft("unload", "--query=SELECT * FROM loading.firms WHERE n > 0 ORDER BY n", unloaded.toString())
+                .orThrow();
+        load("firms", unloaded).orThrow();
+        assertThat(sql.longValue("SELECT sum(n) FROM firms")).isEqualTo(12);
+    }
+
+    @Test
     void otherProgramsEscapesMakeNoText() throws IOException {
         Path file = write("escaped.jsonl", """
                 {"a": 1, "b": "2026-03-01", "c": 47}

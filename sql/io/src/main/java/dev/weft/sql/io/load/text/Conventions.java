@@ -14,7 +14,12 @@ import java.util.Set;
  * @param foldersHavePoints whether the numbers that folders name have a decimal point, though the files have a comma
  */
 public record Conventions(
-        DateOrder order, DecimalMark mark, List<String> nulls, boolean codesAreNumbers, boolean foldersHavePoints) {
+        DateOrder order,
+        DecimalMark mark,
+        List<String> nulls,
+        boolean codesAreNumbers,
+        BinaryText binary,
+        boolean foldersHavePoints) {
     public static final Conventions PLAIN = new Conventions(DateOrder.UNKNOWN, DecimalMark.UNKNOWN, List.of(), false);
 
     private static final int MISSING_BYTES_MAX = 8;
@@ -23,11 +28,15 @@ public record Conventions(
             ".");
 
     public Conventions(DateOrder order, DecimalMark mark, List<String> nulls, boolean codesAreNumbers) {
-        this(order, mark, nulls, codesAreNumbers, false);
+        this(order, mark, nulls, codesAreNumbers, BinaryText.UNKNOWN, false);
+    }
+
+    public Conventions with(BinaryText other) {
+        return new Conventions(order, mark, nulls, codesAreNumbers, other, foldersHavePoints);
     }
 
     public Conventions in(DateOrder other) {
-        return new Conventions(other, mark, nulls, codesAreNumbers, foldersHavePoints);
+        return new Conventions(other, mark, nulls, codesAreNumbers, binary, foldersHavePoints);
     }
 
     /** Heeds the values that folders give one column: beside 0.5, the point in 1.125 groups no thousands. */
@@ -38,7 +47,7 @@ public record Conventions(
         boolean showsPoints = mark == DecimalMark.COMMA
                 && pointed.stream().anyMatch(mark::spells)
                 && !pointed.stream().allMatch(mark::spells);
-        return new Conventions(order, mark, nulls, codesAreNumbers, foldersHavePoints || showsPoints);
+        return new Conventions(order, mark, nulls, codesAreNumbers, binary, foldersHavePoints || showsPoints);
     }
 
     /** Whether the text is one that some program writes for a missing value. */

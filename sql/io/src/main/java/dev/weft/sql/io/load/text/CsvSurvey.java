@@ -24,6 +24,7 @@ public final class CsvSurvey {
     private long emptyRows;
     private String firstEmptyRow = "";
     private Optional<Sighting> total = Optional.empty();
+    private Optional<Sighting> closingTotal = Optional.empty();
     private Optional<String> onlyName = Optional.empty();
 
     public CsvSurvey(List<String> header, CsvDialect dialect) {
@@ -48,13 +49,22 @@ public final class CsvSurvey {
         if (width > 1 && record.hasOnlyEmptyFields() && emptyRows++ == 0) {
             firstEmptyRow = record.place();
         }
-        for (int column = 0; column < Math.min(LABEL_COLUMNS, width - 1) && total.isEmpty(); column++) {
+        for (int column = 0; column < Math.min(LABEL_COLUMNS, width - 1); column++) {
             Slice label = record.field(column);
             if (label != null) {
-                total = isTotal(label) ? Optional.of(record.sighting(label)) : total;
-                break;
+                closingTotal = isTotal(label) ? Optional.of(record.sighting(label)) : Optional.empty();
+                total = total.or(() -> closingTotal);
+                return;
             }
         }
+        closingTotal = record.hasOnlyEmptyFields() ? closingTotal : Optional.empty();
+    }
+
+    /** The label of a file's last row, if that is where a spreadsheet puts its sums. Call it at the end of each file. */
+    public Optional<Sighting> endFile() {
+        Optional<Sighting> last = closingTotal;
+        closingTotal = Optional.empty();
+        return last;
     }
 
     private static boolean isTotal(Slice label) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -70,6 +71,10 @@ public final class Doubts {
                                 "may have a point between its thousands; say which with --decimal-mark comma or point")
                         .ifPresent(doubts::add);
             }
+            if (!place.has(Sign.ONLY_HEX)) {
+                doubt(place, Sign.HEX_OR_BASE64, "may be hexadecimal or Base64; say which with --binary hex or base64")
+                        .ifPresent(doubts::add);
+            }
             if (conventions.order() == DateOrder.UNKNOWN && monthFirst.isPresent()) {
                 doubt(
                                 place,
@@ -80,6 +85,25 @@ public final class Doubts {
             }
         }
         return doubts;
+    }
+
+    /**
+     * The first number such as 1.250 that is read as a fraction though nothing but the file's commas speaks for that: where a point groups
+     * thousands, the comma begins fractions and so parts no fields.
+     *
+     * @param isNumber whether a column is loaded as numbers
+     */
+    public Optional<Doubt> assumedFraction(Predicate<String> isNumber) {
+        return places.values().stream()
+                .filter(place -> conventions.mark() == DecimalMark.UNKNOWN && !shows(Sign.ONLY_POINT, Sign.ONLY_COMMA))
+                .filter(place -> place.place().kind() == Kind.NUMBER
+                        && isNumber.test(place.place().column()))
+                .flatMap(place -> doubt(
+                        place,
+                        Sign.POINT_OR_GROUP,
+                        "was read as a fraction. If its point groups thousands, remove what was loaded and load again with --decimal-mark comma")
+                        .stream())
+                .findFirst();
     }
 
     private static Optional<Doubt> doubt(Spellings place, Sign sign, String why) {
@@ -104,6 +128,6 @@ public final class Doubts {
             return !mayBeUnloaded;
         }
         // A program that prints 1.250 for a fraction prints 980.000 too.
-        return !fileShowsPoint && (delimiter == ';' || (place.has(Sign.WHOLE) && place.has(Sign.LAST_ZERO)));
+        return !fileShowsPoint && (delimiter != ',' || (place.has(Sign.WHOLE) && place.has(Sign.LAST_ZERO)));
     }
 }

@@ -33,7 +33,6 @@ import io.trino.spi.type.VarcharType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 
@@ -48,6 +47,9 @@ public interface FieldParser {
             case ArrayType array -> NestedParsers.arrayOf(array, conventions);
             case MapType map -> NestedParsers.mapOf(map, conventions);
             case RowType row -> NestedParsers.rowOf(row, conventions);
+            case VarbinaryType _ ->
+                (text, _, out) -> type.writeSlice(
+                        out, Slices.wrappedBuffer(conventions.binary().parse(word(text))));
             case Type _
             when isNumber(type) -> {
                 FieldParser numerals = ofScalar(type, conventions.order());
@@ -80,10 +82,6 @@ public interface FieldParser {
                 (text, _, out) -> type.writeSlice(out, UuidType.javaUuidToTrinoUuid(ValueSyntax.uuid(word(text))));
             case CharType padded -> (text, _, out) -> writePadded(padded, text, out);
             case VarcharType varchar -> (text, _, out) -> writeText(varchar, text, out);
-            case VarbinaryType _ ->
-                (text, _, out) ->
-                        type.writeSlice(out, Slices.wrappedBuffer(HexFormat.of().parseHex(word(text))));
-
             default -> ofEnginesType(type);
         };
     }

@@ -12,6 +12,7 @@ import io.trino.spi.type.RowType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.VarbinaryType;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -74,6 +75,7 @@ final class SpellingSurvey {
                 });
             case RowType row -> ofRow(FieldParser.fieldNames(row), parts);
             case DateType _, TimestampType _, TimestampWithTimeZoneType _ -> new Leaf(column, Kind.TIME);
+            case VarbinaryType _ -> new Leaf(column, Kind.BINARY);
             default -> new Leaf(column, FieldParser.isNumber(type) ? Kind.NUMBER : Kind.OTHER);
         };
     }
@@ -124,6 +126,8 @@ final class SpellingSurvey {
             }
             if (kind == Kind.TIME) {
                 TimeSpellings.signOfOrder(word).ifPresent(sign -> note(sign, word));
+            } else if (kind == Kind.BINARY) {
+                BinaryText.signOf(word.toStringAscii()).ifPresent(sign -> note(sign, word));
             } else if (NumberForms.afterDigits(word, 0) == word.length()) {
                 note(Sign.WHOLE, word);
             } else if (NumberForms.mayBeCode(word) && (form != Form.JSON_VALUE || word.getByte(0) == '+')) {
@@ -142,6 +146,8 @@ final class SpellingSurvey {
         boolean isSettled() {
             return seen.containsKey(Sign.ONLY_POINT)
                     || seen.containsKey(Sign.WORD)
+                    || seen.containsKey(Sign.ONLY_HEX)
+                    || (kind == Kind.BINARY && conventions.binary() != BinaryText.UNKNOWN)
                     || (conventions.mark() != DecimalMark.UNKNOWN && seen.containsKey(Sign.NO_CODE));
         }
 

@@ -19,6 +19,7 @@ public record Spellings(Place place, Map<Sign, Sighting> seen) {
     public enum Kind {
         NUMBER,
         TIME,
+        BINARY,
         OTHER
     }
 
@@ -42,10 +43,14 @@ public record Spellings(Place place, Map<Sign, Sighting> seen) {
         /** As 03.04.2026. */
         EITHER_ORDER,
         /** As 12.25.2026. */
-        MONTH_FIRST;
+        MONTH_FIRST,
+        /** As AAAA. */
+        HEX_OR_BASE64,
+        /** As 00ff. */
+        ONLY_HEX;
 
         boolean endsDoubts() {
-            return this == NO_CODE || this == ONLY_POINT || this == WORD;
+            return this == NO_CODE || this == ONLY_POINT || this == WORD || this == ONLY_HEX;
         }
     }
 

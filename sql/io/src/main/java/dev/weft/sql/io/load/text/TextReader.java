@@ -6,6 +6,7 @@ import io.trino.spi.PageBuilder;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.VarbinaryType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.function.IntFunction;
 
 /** Turns the rows of one piece into values. Every fault is a {@link TextException}. */
 public final class TextReader {
+    private static final String MAY_BE_SPAN =
+            "may be a span of hours; if it ends in an offset, write the time with its seconds";
     static final String NOT_TEXT = "the text is not valid UTF-8; name the file's encoding with --encoding";
 
     /** A record that cannot be loaded. The problem names its file and line. */
@@ -186,6 +189,11 @@ public final class TextReader {
     }
 
     private String advice(Slice text, Type type) {
+        if (type instanceof VarbinaryType
+                && conventions.binary() == BinaryText.UNKNOWN
+                && !Conventions.mayMeanNull(text)) {
+            return "; if it is Base64, add --binary base64";
+        }
         return Conventions.mayMeanNull(text)
                 ? "; if it means NULL, add "
                         + Sighting.of(rows.file(), rows.line(), text).asNull()
@@ -205,6 +213,12 @@ public final class TextReader {
                 : Optional.empty();
     }
 
+    /** Says why a value that looks like a time with an offset is not taken for one, if it is such a value. */
+    public static Optional<String> doubtOfSpan(String value) {
+        String text = value.strip();
+        return Optional.of(MAY_BE_SPAN).filter(_ -> TimeSpellings.mayBeSpan(text) && TimeSpellings.mayBeTime(text));
+    }
+
     /** Says why a text is no value of a type. */
     public static String describe(Slice text, Type type, DateOrder order) {
         if (!ValueSyntax.isText(text)) {
@@ -212,8 +226,7 @@ public final class TextReader {
         }
         String value = text.toStringUtf8();
         if (type instanceof TimestampWithTimeZoneType && TimeSpellings.mayBeSpan(value.strip())) {
-            return "'" + Sighting.shortened(text)
-                    + "' may be a span of hours; if it ends in an offset, write the time with its seconds";
+            return "'" + Sighting.shortened(text) + "' " + MAY_BE_SPAN;
         }
         boolean ambiguous = order == DateOrder.UNKNOWN && TimeSpellings.needsOrder(value.strip());
         return "'" + Sighting.shortened(text) + "' is not a valid " + type.getDisplayName()

@@ -2,7 +2,6 @@ package dev.weft.sql.io.load.text;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Strings;
 import io.airlift.slice.Slice;
 import java.time.LocalDate;
 import java.time.Month;
@@ -18,7 +17,7 @@ import java.util.stream.Stream;
 final class TimeSpellings {
     private static final int LENGTH_MAX = 100;
     private static final Pattern YEAR = Pattern.compile("\\d{4}");
-    private static final Pattern HOURS = Pattern.compile(".* (?<from>\\d\\d?:\\d\\d)-(?<to>\\d\\d:\\d\\d)");
+    private static final Pattern HOURS = Pattern.compile(".* \\d\\d?:\\d\\d-\\d\\d:\\d\\d");
     private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
     private static final Pattern YEAR_FIRST =
             spelling("(?<year>\\d{4})(?<mark>[-/])(?<month>\\d\\d?)\\k<mark>(?<day>\\d\\d?)");
@@ -108,14 +107,10 @@ final class TimeSpellings {
                                 && text.indexOf(',') < 0);
     }
 
-    /** Whether the text ends as 09:00-10:00 does, which is as likely an hour's meeting as a time in Hawaii. */
+    /** Whether the text ends as 09:00-10:00 and 22:00-06:00 do, which are as likely a meeting and a shift as times in America. */
     static boolean mayBeSpan(String text) {
-        if (!text.startsWith("-", text.length() - "-10:00".length())) {
-            return false;
-        }
-        Matcher hours = HOURS.matcher(text);
-        return hours.matches()
-                && Strings.padStart(hours.group("from"), "09:00".length(), '0').compareTo(hours.group("to")) < 0;
+        return text.startsWith("-", text.length() - "-10:00".length())
+                && HOURS.matcher(text).matches();
     }
 
     private static boolean isMonthFirst(Pattern dayFirst, String text) {
