@@ -9,6 +9,7 @@ import dev.weft.sql.io.backup.BrokenRestore;
 import dev.weft.sql.tables.access.AccountMigration;
 import dev.weft.sql.tables.access.ProvenanceMigration;
 import dev.weft.sql.tables.access.ReplacedViews;
+import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.SchemaRepair;
 import dev.weft.sql.trino.internal.NamesInQueries;
 import dev.weft.training.job.records.PublishingMigration;
@@ -35,7 +36,8 @@ final class Upgrade {
             Migration.toFormat(4, PublishingMigration::handOnNextHeldOutRows),
             Migration.toFormat(4, ReplacedViews::passOnNext),
             Migration.toFormat(5, AccountMigration::identifyNext),
-            Migration.toFormat(5, PublishingMigration::forgetNextBestLossesOfClassifiers)));
+            Migration.toFormat(5, PublishingMigration::forgetNextBestLossesOfClassifiers),
+            Migration.toFormat(5, ListingName::freeNext)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

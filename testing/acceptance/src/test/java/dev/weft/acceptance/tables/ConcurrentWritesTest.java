@@ -83,6 +83,28 @@ final class ConcurrentWritesTest {
     }
 
     @Test
+    void soDoInsertsThatLookForItFirst() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("lookers")) {
+            sql.execute("CREATE TABLE keys (k INTEGER)");
+            List<String> absences = List.of(
+                    "NOT EXISTS (SELECT 1 FROM lookers.keys WHERE k = %d)",
+                    "%d NOT IN (TABLE lookers.keys)", "(SELECT coalesce(max(k), -1) FROM lookers.keys) < %d");
+            for (int round = 0; round < absences.size(); round++) {
+                String insert = "INSERT INTO lookers.keys SELECT %1$d WHERE " + absences.get(round);
+                int key = round;
+                onEachClient(client -> {
+                    try (Sql writer = connect(client)) {
+                        executeUnlessInConflict(writer, insert.formatted(key));
+                    }
+                });
+            }
+            assertThat(sql.column("TABLE keys")).containsExactlyInAnyOrder(0, 1, 2);
+            assertThat(sql.column("SELECT DISTINCT operation FROM \"keys$versions\""))
+                    .containsOnly("CREATE", "INSERT");
+        }
+    }
+
+    @Test
     void replacingATableWithItsOwnRowsLosesNoInsert() throws Exception {
         try (Sql sql = cluster.connectToNewSchema("rewrites")) {
             sql.execute("CREATE TABLE log AS SELECT 0 AS n");

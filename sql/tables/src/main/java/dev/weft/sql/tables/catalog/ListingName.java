@@ -1,16 +1,21 @@
 package dev.weft.sql.tables.catalog;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A name such as {@code orders$files}, in its two parts. Neither the table nor such a listing need exist. */
 public record ListingName(SchemaTableName table, String listing) {
     public static final String VERSIONS = "versions";
     public static final String FILES = "files";
     private static final List<String> LISTINGS = List.of(VERSIONS, FILES);
+
+    private static final Logger LOG = Logger.get(ListingName.class);
 
     public static Optional<ListingName> parse(SchemaTableName name) {
         String text = name.getTableName();
@@ -43,7 +48,30 @@ public record ListingName(SchemaTableName table, String listing) {
                         .formatted(pair.whole(), pair.table));
     }
 
+    /** A step of the migration. It renames a table or view that an earlier release has let hide a listing. */
+    public static void freeNext(Transaction.Builder change) {
+        Snapshot snapshot = change.snapshot();
+        snapshot.scan(Tables.RELATIONS).stream()
+                .flatMap(entry -> parse(Tables.nameOf(entry.key())).stream())
+                .filter(name -> LISTINGS.contains(name.listing)
+                        && Tables.table(snapshot, name.table).isPresent())
+                .findFirst()
+                .ifPresent(hidden -> {
+                    SchemaTableName free = IntStream.iterate(1, number -> number + 1)
+                            .mapToObj(number -> hidden.named("_" + hidden.listing + (number == 1 ? "" : "_" + number)))
+                            .filter(name -> Tables.relation(snapshot, name).isEmpty())
+                            .findFirst()
+                            .orElseThrow();
+                    LOG.warn("'%s' hid a listing of '%s', and is now named '%s'", hidden.whole(), hidden.table, free);
+                    TableRules.move(change, hidden.whole(), free);
+                });
+    }
+
     private SchemaTableName whole() {
-        return new SchemaTableName(table.getSchemaName(), table.getTableName() + "$" + listing);
+        return named("$" + listing);
+    }
+
+    private SchemaTableName named(String suffix) {
+        return new SchemaTableName(table.getSchemaName(), table.getTableName() + suffix);
     }
 }

@@ -256,17 +256,14 @@ public final class TableRules {
         Rights.end(change, Tables.schemaKey(schema));
     }
 
-    /** A name that is in use is not judged again, since earlier releases let tables have those of listings. */
     private static void requirePlace(Transaction.Builder change, SchemaTableName name, Relation relation) {
         if (!Tables.schemaExists(change.snapshot(), name.getSchemaName())) {
             throw new SchemaNotFoundException(name.getSchemaName());
         }
         change.requireUnchanged(Tables.schemaKey(name.getSchemaName()));
-        if (change.snapshot().get(Tables.key(name)).isEmpty()) {
-            ListingName.objection(change, name, relation instanceof Table).ifPresent(reason -> {
-                throw new TrinoException(ALREADY_EXISTS, reason);
-            });
-        }
+        ListingName.objection(change, name, relation instanceof Table).ifPresent(reason -> {
+            throw new TrinoException(ALREADY_EXISTS, reason);
+        });
     }
 
     private static TrinoException exists(SchemaTableName name) {

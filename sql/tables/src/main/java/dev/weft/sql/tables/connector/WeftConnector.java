@@ -113,7 +113,7 @@ public final class WeftConnector implements Connector {
                 executor,
                 Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
         this.merger = new TableMerger(node, sinks, committer, definitions::handles);
-        this.runningChanges = new RunningChanges(node);
+        this.runningChanges = new RunningChanges(node, scopes::oldestRevisionInAnalysis);
         this.backgroundMerges = node.self().gateway()
                 ? Optional.of(new BackgroundMerges(node, store, merger, runningChanges))
                 : Optional.empty();

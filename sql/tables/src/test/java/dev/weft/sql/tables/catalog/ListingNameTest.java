@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.tables.accounts.Rights;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ListingNameTest {
@@ -27,17 +29,20 @@ final class ListingNameTest {
     private Snapshot snapshot = Snapshot.EMPTY;
 
     @Test
-    void aPairThatAnEarlierReleaseStoredCanBeReplacedMovedAndParted() {
-        apply(change -> TableRules.createSchema(change, "old", "ann"));
-        apply(change -> change.put(Tables.key(new SchemaTableName("old", "t")), TABLE)
-                .put(Tables.key(new SchemaTableName("old", "t$files")), TABLE));
+    void theUpgradePartsThePairsThatAnEarlierReleaseStored() {
+        apply(change -> TableRules.createSchema(change, "s", "ann"));
+        for (String table : List.of("t", "t$files", "t$versions", "t_versions", "t$other", "alone$files")) {
+            apply(change -> change.put(Tables.key(name(table)), TABLE));
+        }
+        apply(change -> Rights.begin(change, Tables.key(name("t$versions")), "bob", snapshot));
 
-        apply(change -> TableRules.renameSchema(change, "old", "s", "ann"));
-        apply(change -> TableRules.createTable(change, name("t"), TABLE, true));
-        apply(change -> TableRules.createTable(change, name("t$files"), TABLE, true));
-        apply(change -> TableRules.rename(change, name("t$files"), name("u")));
+        IntStream.range(0, 3).forEach(_ -> apply(ListingName::freeNext));
 
-        assertThat(Tables.relations(snapshot, "s")).containsOnlyKeys(name("t"), name("u"));
+        assertThat(Tables.relations(snapshot, "s").keySet())
+                .map(SchemaTableName::getTableName)
+                .containsExactlyInAnyOrder("t", "t_files", "t_versions_2", "t_versions", "t$other", "alone$files");
+        assertThat(Rights.of(snapshot, Tables.key(name("t_versions_2"))).owner())
+                .contains("bob");
     }
 
     private void apply(Consumer<Transaction.Builder> rule) {

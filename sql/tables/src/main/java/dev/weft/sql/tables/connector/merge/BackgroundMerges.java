@@ -53,7 +53,7 @@ public final class BackgroundMerges implements AutoCloseable {
         this.roomy = Suppliers.memoizeWithExpiration(
                 () -> RESERVE.timesFree(store.status().nodes()).orElse(0) >= 1, Duration.ofSeconds(3));
         this.merger = merger;
-        this.expiry = new MergeRecordExpiry(node, changes);
+        this.expiry = new MergeRecordExpiry(node, changes, MergeRecordExpiry.GRACE);
         this.loop = BackgroundLoop.start(
                 "merge-check", () -> Tables.pauseBetweenVisits(node.catalog().latest()), this::check);
     }

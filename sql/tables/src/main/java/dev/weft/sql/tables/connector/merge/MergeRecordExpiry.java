@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 
 /** Deletes the records of merges that no statement can have missed, which frees the files that were merged. */
 final class MergeRecordExpiry {
-    /** Covers the moment between a statement's snapshot and its being known as a change. */
-    private static final Duration GRACE = Duration.ofSeconds(20);
+    /** Most statements end within this time, and so need not hold a table's merges up. */
+    static final Duration GRACE = Duration.ofSeconds(20);
 
     /** How long a gateway that does not answer is waited for. After a minute of silence its statements cannot commit anyway. */
     private static final Duration SILENCE_MAX = Duration.ofSeconds(90);
@@ -27,11 +27,13 @@ final class MergeRecordExpiry {
 
     private final ClusterNode node;
     private final RunningChanges changes;
+    private final Duration grace;
     private final Map<String, Deadline> graces = new HashMap<>();
     private final Map<String, Deadline> silences = new HashMap<>();
     private volatile Set<String> held = Set.of();
 
-    MergeRecordExpiry(ClusterNode node, RunningChanges changes) {
+    MergeRecordExpiry(ClusterNode node, RunningChanges changes, Duration grace) {
+        this.grace = grace;
         this.node = node;
         this.changes = changes;
     }
@@ -46,7 +48,7 @@ final class MergeRecordExpiry {
                 node.catalog().isLeader() ? node.catalog().latest().scan(RecentMerge.PREFIX) : List.of();
         graces.keySet().retainAll(records.stream().map(Entry::key).collect(Collectors.toSet()));
         List<Entry> old = records.stream()
-                .filter(record -> graces.computeIfAbsent(record.key(), _ -> Deadline.after(GRACE, node.clock()))
+                .filter(record -> graces.computeIfAbsent(record.key(), _ -> Deadline.after(grace, node.clock()))
                         .passed())
                 .toList();
         if (records.isEmpty()) {
@@ -67,7 +69,10 @@ final class MergeRecordExpiry {
         held = needed.getOrDefault(true, List.of()).stream()
                 .map(record -> RecentMerge.tableOf(record.key()))
                 .collect(Collectors.toSet());
-        List<Entry> spare = needed.getOrDefault(false, List.of());
+        List<Entry> spare = needed.getOrDefault(false, List.of()).stream()
+                .filter(record ->
+                        answers.values().stream().allMatch(oldest -> oldest.revisionInAnalysis() >= record.revision()))
+                .toList();
         if (!spare.isEmpty() && awaited.stream().allMatch(Deadline::passed)) {
             node.catalog().update(snapshot -> {
                 Transaction.Builder change = Transaction.on(snapshot);

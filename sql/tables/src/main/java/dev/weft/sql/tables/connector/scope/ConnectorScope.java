@@ -14,6 +14,7 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -46,7 +48,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private final Set<String> keysRead = new HashSet<>();
     private final Set<String> keysKept = new HashSet<>();
     private final Map<String, Entry> versionsRead = new HashMap<>();
-    private final Set<SchemaTableName> scanned = new HashSet<>();
+    private final Set<ScanHandle> scans = new HashSet<>();
     private final Map<Object, Object> remembered = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
     private Optional<InternalQuery> internal = Optional.empty();
@@ -54,6 +56,8 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private long snapshotNanos;
     private Optional<Instant> snapshotTime = Optional.empty();
     private Optional<PinnedSnapshot> pin = Optional.empty();
+    private volatile boolean isBeingAnalyzed;
+    private volatile long pinnedRevision;
     private boolean oneStatement;
     private boolean manyStatements;
     private String user;
@@ -212,12 +216,16 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         keysKept.add(key);
     }
 
-    synchronized void noteScanned(SchemaTableName table) {
-        scanned.add(table);
+    synchronized void noteScanned(ScanHandle scan) {
+        isBeingAnalyzed = false;
+        scans.add(scan);
     }
 
-    synchronized boolean hasScanned(SchemaTableName table) {
-        return scanned.contains(table);
+    /** The scans of a table's current rows that have begun. */
+    public synchronized List<ScanHandle> scansOf(SchemaTableName table) {
+        return scans.stream()
+                .filter(scan -> scan.name().equals(table) && scan.version().isEmpty())
+                .toList();
     }
 
     /** Computes a value once for the statement. The key's class tells values of different types apart. */
@@ -230,6 +238,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     }
 
     public synchronized Lease openLease(String purpose) {
+        isBeingAnalyzed = false;
         OpenLease open = reachingCatalog(() -> store.openLease(purpose));
         hold(open::close);
         return open.lease();
@@ -243,8 +252,18 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         remembered.clear();
     }
 
+    /**
+     * The revision of its snapshot, or an earlier one, for as long as it may yet turn out to be a DELETE, UPDATE or MERGE. It takes no
+     * lock, since the statement may be stalled with it.
+     */
+    OptionalLong revisionWhileAnalyzed() {
+        return isBeingAnalyzed ? OptionalLong.of(pinnedRevision) : OptionalLong.empty();
+    }
+
     private Snapshot pin() {
+        isBeingAnalyzed = oneStatement && internal.isEmpty();
         PinnedSnapshot pinned = reachingCatalog(store::pin);
+        pinnedRevision = pinned.snapshot().revision();
         hold(pinned::close);
         pin = Optional.of(pinned);
         return pinned.snapshot();

@@ -66,6 +66,14 @@ public final class OpenScopes {
         return scope;
     }
 
+    /** The oldest snapshot of a statement that has not yet shown whether it changes rows. */
+    public long oldestRevisionInAnalysis() {
+        return open.values().stream()
+                .flatMapToLong(scope -> scope.revisionWhileAnalyzed().stream())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** The scope behind a handle, which may have been through JSON. */
     public ConnectorScope of(ConnectorTransactionHandle transaction, ConnectorSession session) {
         ConnectorScope scope = open.get(((ConnectorScope) transaction).id());

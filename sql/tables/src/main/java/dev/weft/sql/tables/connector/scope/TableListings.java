@@ -78,7 +78,7 @@ public record TableListings(Catalog catalog, Store store, ManifestTree manifests
                 .map(version -> List.<Object>of(
                         version.number(),
                         version.committedAt(),
-                        version.operation().name(),
+                        version.operation().shownName(),
                         version.rows(),
                         version.files(),
                         version.bytes()))

@@ -7,6 +7,8 @@ import com.google.common.collect.Streams;
 import dev.weft.cluster.catalog.Ages;
 import dev.weft.cluster.catalog.ReadMoments;
 import dev.weft.cluster.catalog.SetBack;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
 import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation.Table;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Finds the version that a table had at a moment. Where a wrong clock has left that in doubt, it refuses rather than guess. */
 record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName name, Table table) {
@@ -132,8 +135,7 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
     private Optional<TableVersion> committedMeanwhile(Instant moment, BiConsumer<TableHistory, TableVersion> check) {
         PinnedSnapshot pin = scope.reachingCatalog(listings.store()::pin);
         scope.hold(pin::close);
-        Optional<TableHistory> history = Tables.table(pin.snapshot(), name)
-                .filter(later -> later.id().equals(table.id()))
+        Optional<TableHistory> history = sameTableIn(pin.snapshot())
                 .map(later -> new TableHistory(listings.store(), pin.snapshot(), later, HistoryHorizon.ALL));
         Optional<TableVersion> found = history.stream()
                 .flatMap(later -> later.around(moment).stream())
@@ -145,6 +147,18 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
             pin.close();
         }
         return found;
+    }
+
+    /** Its name may have changed, and a dropped one may come back with its history. */
+    private Optional<Table> sameTableIn(Snapshot later) {
+        Predicate<Table> isSame = other -> other.id().equals(table.id());
+        return Tables.table(later, name)
+                .filter(isSame)
+                .or(() -> Tables.all(later).values().stream().filter(isSame).findAny())
+                .or(() -> DroppedTable.tablesIn(later).stream()
+                        .filter(dropped -> isSame.test(dropped.table()))
+                        .findAny()
+                        .map(dropped -> dropped.whole(later, listings.store())));
     }
 
     private TrinoException inDoubt() {

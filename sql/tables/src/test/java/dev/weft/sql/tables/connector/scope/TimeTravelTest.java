@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads by time of a table whose versions the test has dated. */
 final class TimeTravelTest {
@@ -97,6 +99,30 @@ final class TimeTravelTest {
         assertThat(IntStream.of(-15, -5, 40).mapToObj(minute -> versionAt(statement, minute)))
                 .containsExactly(1L, 2L, 2L);
         assertThat(statement.find(NAME, OptionalLong.of(2))).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesIfTheTableHasSinceBeenRenamedOrDropped(boolean isDropped) {
+        node.catalog().update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            TableRules.createSchema(change, "other", "ann");
+            return change.build();
+        });
+        commitAt(-50);
+        NameResolver statement = begin();
+        commitAt(-10);
+        node.catalog().update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            if (isDropped) {
+                TableRules.dropTable(change, NAME);
+            } else {
+                TableRules.rename(change, NAME, new SchemaTableName("other", "u"));
+            }
+            return change.build();
+        });
+
+        assertThat(versionAt(statement, -5)).isEqualTo(2);
     }
 
     @Test
