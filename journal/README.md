@@ -73,6 +73,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Queries that fill the heap](full-heaps.md) | How a node survives memory that Trino does not count |
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |
 | [Iceberg's pointers](iceberg-pointers.md) | Why the catalog decides a commit to a folder, which only shows it |
+| [Others' Parquet](others-parquet.md) | Which indexes and statistics of a file are believed |
+| [Honest limits of tables](honest-limits-of-tables.md) | Which known weaknesses of tables, files and backups have a fix, and why the rest have none |
 | [Loading files](loading-files.md) | One commit for any number of CSV or Parquet files |
 | [The meaning of values](meaning-of-values.md) | One place that decides whether a loaded value keeps it |
 | [Whole reads](whole-reads.md) | What a deletion in an attached catalog may rest on |

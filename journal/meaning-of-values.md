@@ -30,3 +30,15 @@ We first read the second kind as text, which changed those programs' files. Now 
 ## The round trip on 377fade0
 
 `RoundTripTest` finds W9 there ("its footer is too long") and W19, in CSV and in JSON Lines. Its case of W11 fails earlier, on W20's `number`. `UnloadTest.parquetRefusesATimeBeyondItsNanoseconds` finds W11 alone.
+
+## Four more values with two readings
+
+| Value | Options | Chosen |
+|---|---|---|
+| `2026-03-14 22:00-06:00` | Only a rising pair of hours had counted as a span. A declared type could have settled it, but does not for `09:00-10:00` | One rule for both: text with a note in a new table, and a refusal in a column of instants |
+| `AAAA` for a `varbinary` | Always asking would break the round trip, and no single value tells | The column is asked about unless one value is surely hexadecimal: without capitals, as an unload writes it, of a length that Base64 lacks, or with 16 digits other than `A`. `--binary` answers, and also lets Base64 load |
+| `1.250`, with nothing else in the file to tell | An unload of numbers alone cannot sign its header, and writes just this. And where a point groups thousands, fields are not parted by commas | Between commas it stays a fraction, and the command names the value, its line and the option. Between tabs or bars it is now asked about, as between semicolons |
+| A row labelled "Total" | Adding up the columns would prove it, but the client sees only text. Refusing every such row would refuse statistics, where it is a category | A file whose *last* row has such a label is refused, unless `--keep-total` is given or an unload has signed it. Others get the note |
+
+We then saved a small table in 73 ways as CSV and 48 as JSON Lines. No value was read as another. Each column that became text was named with its value, but the cause was missing for a typographic minus, wide digits, brackets and a trailing minus,
+and a row of units was only advised to become NULL. Those notes now say it. Dates saved as a spreadsheet's serial numbers stay integers, since nothing shows that they are dates.

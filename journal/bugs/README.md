@@ -243,6 +243,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`s.length()` is refused in a window's `ORDER BY`](method-in-a-window-is-refused.md) |  | **open** |
 | PROMISE | [`s.length()` got an internal error if `s` was not grouped](method-of-an-ungrouped-column-gets-an-internal-error.md) |  | fixed |
 | PROMISE | [With passwords, npm's client could not cancel its statement](npm-client-cannot-cancel-with-passwords.md) |  | fixed |
+| PROMISE | [The manual's `predict` was a syntax error through Ibis](manuals-predict-failed-through-ibis.md) | A205 | fixed |
 | PROMISE | [NULLIF and BETWEEN of a computed value failed inside lambdas, TRY and recursive queries](nullif-and-between-failed-in-lambdas.md) | D17 | fixed |
 | PROMISE | [`CREATE TABLE IF NOT EXISTS ... AS` fails if another statement makes the table while it runs](overtaken-create-if-not-exists-as-fails.md) |  | **open** |
 | PROMISE | [A prepared view was stored with its question mark](prepared-view-kept-its-question-mark.md) |  | fixed |
@@ -585,6 +586,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An INSERT put files of the old columns into a replaced Iceberg table](insert-landed-in-a-replaced-iceberg-table.md) |  | fixed |
 | WRONG | [`IS NULL` on a field missed the rows whose row was NULL](is-null-missed-the-fields-of-null-rows.md) | U7 | fixed |
 | WRONG | [Parquet files that were joined loaded as the first one alone](joined-parquet-files-loaded-as-the-first.md) |  | fixed |
+| WRONG | [A scan under a `LIMIT` did not notice that its attached file had been replaced](limit-missed-a-replaced-file.md) |  | fixed |
+| WRONG | [An attached folder read joined files of Parquet as the first one alone](attached-folder-read-joined-files-as-the-first.md) | D208 | fixed |
+| WRONG | [A filter on an attached folder lost the pages in which Polars had written a NaN](filter-lost-polars-pages-with-a-nan.md) | D201 | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
 | WRONG | [A bound of the least number ruled out every truncated partition](least-number-ruled-out-every-truncated-partition.md) |  | fixed |
 | WRONG | [Lists as pandas and DuckDB print them were mangled in an append](lists-with-single-quotes-were-mangled.md) | W3 | fixed |
@@ -612,6 +616,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [The header of a second CSV file, joined to the first, was loaded as a row](second-header-was-loaded-as-a-row.md) |  | fixed |
 | WRONG | [A shortened file of Avro hid rows of an Iceberg table, and the next write made that final](shortened-manifest-hid-rows.md) | U10 | fixed |
 | WRONG | [A span of hours became a time with an offset, and doubled carriage returns added rows](spans-and-line-ends-were-misread.md) |  | fixed |
+| WRONG | [A night shift, Base64, `1.250` and a closing total were loaded as something else](ambiguous-values-were-loaded-in-silence.md) |  | fixed |
 | WRONG | [Two stray quotes joined the rows between them](stray-quotes-joined-rows.md) |  | fixed |
 | WRONG | [A point between thousands was read as a decimal point](thousands-points-became-fractions.md) |  | fixed |
 | WRONG | [Two MERGEs inserted one key into two partitions of an Iceberg table](two-merges-inserted-one-key-into-two-partitions.md) |  | fixed |
@@ -677,6 +682,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | WRONG | [Around a loss of the majority, attached catalogs were denied, and listings left them out](attached-catalogs-vanished-without-a-majority.md) |  | fixed |
 | WRONG | [A table named `t$versions` stood in for the versions of a later table `t`](stored-table-stands-in-for-a-listing.md) |  | fixed |
+| PROMISE | [A merge could fail a table's only writer](merge-failed-a-stalled-writer.md) |  | fixed |
+| WRONG | [A read by time missed a commit if the table was then renamed or dropped](read-by-time-missed-a-commit-before-a-rename.md) |  | fixed |
+| WRONG | [Two `INSERT ... WHERE NOT EXISTS` at once both added their key](insert-that-looked-first-doubled-a-key.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
 | HOLE | [A source that was narrowed, restored or attached anew opened its model's keys](changed-sources-opened-a-models-keys.md) | V1, V2, V3, V5, V10 | fixed |
 | HOLE | [A clone showed the categories and keys that its original hid](clone-showed-a-hidden-source.md) | G13 | fixed |
@@ -729,6 +737,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A clone closed to its owner when the table under its view was replaced](clone-closed-to-its-owner.md) |  | fixed |
 | PROMISE | [A comment on a view, or an undone drop, took readers' rights to a model for good](comment-took-readers-rights-to-a-model.md) | V8 | fixed |
 | PROMISE | [A write that was cancelled after its commit was recorded as failed](committed-write-was-recorded-as-failed.md) | A6 | fixed |
+| PROMISE | [A command that was interrupted during its commit failed without a word, though its rows were stored](interrupted-write-gave-no-advice.md) | D210 | fixed |
 | PROMISE | [The console said "Done" to `SET TIME ZONE`, `SET SESSION` and `PREPARE`, and forgot them](console-forgot-its-settings.md) | J5 | fixed |
 | PROMISE | [Without a majority, `weft status` on a guarded cluster did not name the missing gateways](guarded-status-hid-the-missing-gateways.md) |  | fixed |
 | PROMISE | [A guesser at a user's own address can have her new connections turned away](guesser-at-a-users-address-turns-her-away.md) |  | **open** |

@@ -13,6 +13,6 @@
 
 **Fix.** A load searches that gap for the end of one file before the start of another, in `JoinedFiles`. The gap's size alone would not do, since sound files have indexes, filters and padding there.
 
-**Cost.** The client reads the gap once more. Attached folders are not searched, since that would add requests to each scan: they show such a file as other engines do.
+**Cost.** The client reads the gap once more. Attached folders were not searched [until later](attached-folder-read-joined-files-as-the-first.md).
 
 **Second look.** Ordinary files of pyarrow, DuckDB, Polars and fastparquet load. A sound file is refused if its page index quotes binary values that are themselves joined files of Parquet; we leave that.

@@ -13,4 +13,4 @@
 
 **Fix.** Creating, renaming, bringing back and restoring a table or a view each refuse the second of the two names, in the transaction that gives it. To let the listing win would have put stored tables out of reach. The first test fails without the fix. It used to expect that both names could be given, and now expects the refusal, and then the table's own versions.
 
-**Cost.** A pair that an earlier release stored stays as it is: both tables open, and the listing is hidden until one is renamed.
+**Cost.** The upgrade to format 5 renames the stored table of an earlier pair, as to `t_versions`, and logs that. Refusing the ambiguous name would have shut both out. Queries and views that meant the stored table need its new name.

@@ -1,0 +1,42 @@
+# Weaknesses of tables, files and backups: fixed, or a limit, and why
+
+The outside check of 45dc9e81 listed these from our own documents. A *limit* here is one that no change of ours removes, or only at a price that is worse. Nobody else has checked these arguments yet.
+
+## Fixed
+
+| Weakness | Fix | What is left, and why |
+|---|---|---|
+| A stored `t$versions` hides the listing | [The upgrade renames it](bugs/stored-table-stands-in-for-a-listing.md) | |
+| A merge fails a table's only writer | [Its record waits for statements that are being analysed](bugs/merge-failed-a-stalled-writer.md) | A gateway that the leader cannot call for 90 s, but that still commits. Nothing tells it from a dead one, and waiting for that would keep merged files for ever. The statement changes nothing, and says so |
+| `INSERT ... WHERE NOT EXISTS` doubles a key | [It is checked as a `MERGE` is](bugs/insert-that-looked-first-doubled-a-key.md) | Reads of *other* tables, and attached Iceberg tables, keep snapshot isolation. No commit spans two tables, and Iceberg's appends have no conditions |
+| A read by time beside a rename | [The table is found by its id](bugs/read-by-time-missed-a-commit-before-a-rename.md) | A name means the table that has it now, also with `AS OF`. That is one answer for each table |
+| An attached file is replaced under a `LIMIT`, or within a second | [Its time is compared before any rows pass](bugs/limit-missed-a-replaced-file.md), on a file system to the millisecond | A replacement of the same length on S3, or on a file system that keeps whole seconds, within a second of the first *write*. S3's ETag would show it, but Trino's file system hands none on. Waiting until each file is two seconds old would close it, and delay every read of a new file; jobs do wait |
+
+## Limits
+
+**Another program overwrites a commit in Weft's Iceberg folder.** Whoever may write there may also delete every file, and a file system has no lock that binds a program which does not ask for it. Programs that follow Iceberg's rule, never to replace a version, lose the race instead.
+What Weft can do is notice, and it refuses the table (`OtherPeoplesFilesTest.aCommitThatAnotherProgramHasOverwrittenIsNotLostInSilence`). To keep its own copy and put that back would destroy the other program's confirmed commit in turn.
+
+**History gives way on short disks.** A disk holds only so much, and replaced rows and new ones compete for it. To keep the old ones would refuse the new, and a `DELETE` or `DROP`, which is how one makes room, would then free none for a day.
+What goes was replaced or dropped by a confirmed statement, and a user who needs versions at any price sets `keep_versions`, which never gives way. Not run again; `HistoryKeeperTest` has it.
+
+**A recovery from an old catalog names deleted files.** Nobody tells the cluster that a gateway's disk was copied, so to serve every such copy it could never delete a file. The changes since that copy are what is lost, and they went with the newer disks.
+No answer is wrong: the command lists the tables beforehand and asks, and their reads fail. Not run again; [the bug's file](bugs/recovery-from-an-old-disk-names-deleted-files.md) has the tests.
+
+**An old release in a newer folder.** We started 45dc9e81 on a folder of this release. It refused, changed nothing, and this release then read the table. The loss takes 93ebad7 in a folder of ad0d0f4c, which both say format 1. Both are released, and no code of ours runs there.
+
+**What an upgrade does not repair.** A deletion in a large Avro file was stored as a position within its part, without the part. It is bit for bit a right deletion of an earlier row, so a repair would have to guess which row to destroy. Likewise a time that ORC stored a second late is a valid time.
+These files lie in the user's storage, where other engines read them and an upgrade should not write. An empty maximum in ORC could be recognised, but only for a text that begins with many times the last character of Unicode, which is no character; we left it.
+A view from before 45dc9e81 has no note of the columns that its sources had. The upgrade could note those of its own day, which would guard against later changes but also bless any swap before it. It would take the engine, which starts after the upgrade. **That half is a fix that we have not built.** Replacing the view does it.
+
+**A list of manifests that is cut between unusual blocks.** Avro has no end mark, and Iceberg records neither the list's length nor, for all writers, its entries. Such a list is byte for byte a whole one whose snapshot miscounts its files, and Iceberg's own library miscounts
+([the proof](bugs/miscounted-snapshot-can-pass-for-a-shortened-one.md)). So a reader must choose whom to wrong. To refuse all would close sound tables that every other engine reads. To be misread, a file must end exactly at a block's marker, from a writer that neither counts its manifests nor ends blocks as Java, Python, Rust and C++ do. Not run.
+
+**Backups are not encrypted.** A backup must open when the cluster and its secret are gone, so its key would be one more thing whose loss loses everything. The storage does this with keys that the operator already keeps, and Amazon's S3 does so unasked. The nodes' disks have the same rows in the clear.
+We took a backup: its folders have the mode 700, and its own files 600.
+
+**A changed password during an outage.** A gateway that is cut off from the majority cannot know of the change. It can refuse everyone or believe what it last knew, and refusing would shut out the operator who has to see which gateways are missing. It believes only for the list of jobs and that status, and for no table. Not run.
+
+## A choice, and no limit
+
+**Traffic between nodes is in the clear without `--encrypt`.** The default could change. [It costs](tls-links.md) a job 4% of its speed and 8% more processor time on two local nodes, has never run on many machines, and turns each worker's `/ready` into HTTPS, so that existing probes would fail after an upgrade. We have not changed it.

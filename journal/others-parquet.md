@@ -1,0 +1,42 @@
+# What to believe of another program's Parquet
+
+**The problem.** `weft load` decodes every page of a file. An attached folder skips by the file's indexes and statistics, and counts from its footer. So the two could give different rows, and did:
+[a filter lost the pages in which Polars had a NaN](bugs/filter-lost-polars-pages-with-a-nan.md), and [joined files passed for their first](bugs/attached-folder-read-joined-files-as-the-first.md).
+
+**How we looked for more.** We wrote 23 columns of awkward values in runs: NaN, both zeros, infinities, unsigned extremes, long texts beyond ASCII, negative decimals, times before 1970, rows and lists. Polars 1.44.2, pyarrow 25.0.0 and DuckDB 1.5.1
+saved them in nine ways. For each file we compared each column's checksum and 186 filters between the attached folder and the loaded table. Without a filter, nothing ever differed.
+
+| Filters that differ | DuckDB, 2 files | pyarrow, 3 files | Polars: default, small groups, small pages, streamed |
+|---|--:|--:|--:|
+| 45dc9e81 | 0 | 0 | 41, 41, 43, 41 |
+| Without the index of pages | 0 | 0 | 0, 0, **5**, 0 |
+| And without Polars' bounds of floating columns | 0 | 0 | 0, 0, 0, 0 |
+
+**Our wrong guess** was that only the index was false. Polars also leaves a page with a NaN out of its row group's bounds. With its defaults, the numbers below a million with a NaN in sixth place get the minimum 116,508. For `x < 100`, Polars, DuckDB,
+pyarrow and 45dc9e81 all find no row, and there are 99. That footer does not contradict itself, so only the writer's name gives it away.
+
+## The index of pages
+
+| Option | Verdict |
+|---|---|
+| Check each mark against its count of NULLs | Not built. A page with a NaN and a NULL passes that, so it takes the index of offsets too, and two more requests for each filtered chunk |
+| Distrust it only where the statistics are distrusted | Not built. It would have passed the files above, but believes every other writer's index unseen |
+| **Use none** | Built. Trino's Iceberg connector uses none either |
+
+It costs lookups in sorted files that have such an index. In one of 4 million rows, in groups of a million, 30 lookups took a median of 315 ms (240 to 479) against 144 ms (78 to 306) on 45dc9e81. The two ran in turn, at a load of 55, so only the ratio means much.
+
+## Statistics
+
+`ForeignParquet.check` already stood before both connectors. It now also judges the statistics of the columns that a scan or a join filters by, and `ReaderTerms` has the connector ignore them in that file if one is not credible: crossed bounds, more NULLs than there
+is room for, or floating bounds by Polars. We first judged every column that is read, which would have ended all skipping in most of Polars' files. A mend of Trino's predicate would do as well, but is tied to a private method.
+
+A row group whose count of rows is not that of its values is refused both ways. An Iceberg table's manifests are still believed, so a program that copies Polars' bounds into them hides those rows from every engine.
+
+## Joined files
+
+A load searched all between the pages and the footer for a seam, which was too dear for each split of a scan. But the last footer of joined files leaves as many bytes unexplained as the earlier files have, and the seam lies that far from the start.
+A file whose footer explains all its bytes, indexes and filters included, now costs no read. So the search has moved to where every file is opened. It also finds a last file that is longer than the first, whose seam lies before the end of its pages.
+
+## What still differs
+
+A folder refuses `time` and `uuid`, which Hive's types lack, and gives durations as text. It takes files with different columns, which a load refuses. None of these gives another value.
