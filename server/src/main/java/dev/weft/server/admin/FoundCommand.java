@@ -3,6 +3,7 @@ package dev.weft.server.admin;
 import dev.weft.cluster.Founder;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.SettingsException;
+import dev.weft.server.cli.Interruption;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -45,6 +46,7 @@ public final class FoundCommand implements Callable<Integer> {
                 System.err.println("Waiting for " + waitsFor + ".");
             }
         };
+        Interruption.advise(() -> "The cluster may or may not have been founded: weft status tells whether it serves");
         try (var founder =
                 new Founder(cluster.secret(), cluster.encrypt(), Duration.ofSeconds(patienceSeconds), explain)) {
             System.out.println("Founded cluster " + founder.found(cluster.gateways(), Founder.HEARING) + ".");
