@@ -10,7 +10,7 @@ saved them in nine ways. For each file we compared each column's checksum and 18
 |---|--:|--:|--:|
 | 45dc9e81 | 0 | 0 | 41, 41, 43, 41 |
 | Without the index of pages | 0 | 0 | 0, 0, **5**, 0 |
-| And without Polars' bounds of floating columns | 0 | 0 | 0, 0, 0, 0 |
+| And without Polars' bounds of floating columns | 0, in the one that we ran again | 0, in two | 0, 0, 0, 0 |
 
 **Our wrong guess** was that only the index was false. Polars also leaves a page with a NaN out of its row group's bounds. With its defaults, the numbers below a million with a NaN in sixth place get the minimum 116,508. For `x < 100`, Polars, DuckDB,
 pyarrow and 45dc9e81 all find no row, and there are 99. That footer does not contradict itself, so only the writer's name gives it away.

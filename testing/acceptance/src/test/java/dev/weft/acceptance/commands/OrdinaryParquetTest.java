@@ -157,8 +157,9 @@ final class OrdinaryParquetTest {
         assertThat(sql.rows("TABLE %s EXCEPT TABLE ordinary.main.%1$s".formatted(writer)))
                 .isEmpty();
 
-        String join = "SELECT count(*) FROM ordinary.main.%s JOIN (SELECT min(d) d FROM %1$s WHERE d < 1) USING (d)";
-        assertThat(sql.longValue(join.formatted(writer))).isEqualTo(19);
+        String join = "SELECT count(*) FROM ordinary.main.%s JOIN (SELECT min(d) d FROM %1$s WHERE d < 1) USING (d)"
+                .formatted(writer);
+        assertThat(sql.longValue(join)).isEqualTo(19);
 
         List<String> filters = new ArrayList<>(List.of("u > 1", "n < 0", "s > 'z'", "s = ''", "s IS NULL"));
         for (String column : List.of("d", "r", "place.x")) {

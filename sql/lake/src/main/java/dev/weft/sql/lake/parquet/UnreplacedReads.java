@@ -10,6 +10,7 @@ import io.trino.spi.connector.ConnectorPageSourceProvider;
 import io.trino.spi.connector.SourcePage;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Fails a scan whose file has been replaced since the statement listed it. Hive would read the new one, if that has the same length. */
@@ -46,7 +47,7 @@ final class UnreplacedReads {
     private static void requireUnchanged(LakeFolder folder, HiveSplit part) {
         Instant modified = folder.reach(
                 () -> folder.files().newInputFile(Location.of(part.getPath())).lastModified());
-        long slackMillis = modified.getNano() == 0 ? ROUNDING.toMillis() : 0;
+        long slackMillis = modified.equals(modified.truncatedTo(ChronoUnit.SECONDS)) ? ROUNDING.toMillis() : 0;
         if (Math.abs(modified.toEpochMilli() - part.getFileModifiedTime()) > slackMillis) {
             throw TableFiles.refusal(part.getPath() + " has been changed since it was listed; run the statement again");
         }

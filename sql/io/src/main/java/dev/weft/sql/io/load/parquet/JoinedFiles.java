@@ -1,6 +1,7 @@
 package dev.weft.sql.io.load.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -51,8 +52,8 @@ final class JoinedFiles {
     /** Where the last of a row group's pages, indexes and filters ends. What the footer does not name counts as zero. */
     private static long endOf(RowGroup group) {
         long end = Math.max(0, ForeignParquet.extent(group).end());
-        for (ColumnChunk column : group.getColumns()) {
-            ColumnMetaData chunk = column.getMeta_data();
+        for (ColumnChunk column : requireNonNull(group.getColumns())) {
+            ColumnMetaData chunk = requireNonNull(column.getMeta_data());
             end = Math.max(end, chunk.getBloom_filter_offset() + chunk.getBloom_filter_length());
             end = Math.max(end, column.getColumn_index_offset() + column.getColumn_index_length());
             end = Math.max(end, column.getOffset_index_offset() + column.getOffset_index_length());
