@@ -52,3 +52,23 @@ The leaving node itself says when it has no job and no other gateway's task left
 At first an absent leader handed over at once, like a sick one. A restart of six nodes in turn showed what that cost: its successor began at the last commit, and computed over 180 iterations again.
 So the leader now gives notice (`Succession`), its jobs come to rest at a commit, and then the lead passes. A commit alone would not do, since the jobs would train on meanwhile.
 The notice ends after a minute, or a job with a distant `commit_every` would keep all others at rest.
+
+### A gateway's own clients
+
+`weft away` first waited only for other gateways' statements, so the documented restart of a gateway [broke its own](bugs/announced-gateway-dropped-its-statements.md). Waiting is not enough, since a busy gateway is never idle. It must also refuse.
+
+| How to refuse | What a stock client does |
+|---|---|
+| An error, or 410 as a drained gateway gives | The statement fails, which is what the announcement was to prevent |
+| A redirect to another gateway | Its address may be out of reach behind a load balancer, and clients may drop their password on the way. It ends anyway when the process stops |
+| **503** | JDBC asks again for two minutes, also while the port is closed, so it outlasts the restart. A load balancer has seen `/ready` fail already |
+
+The first plan was to mark the gateway with the header by which commands pass over workers. But operators run `weft away` on the machine that they restart, so the command would have locked itself out, and so would `--cancel`.
+A header of its own now only moves the gateway to the end of a command's list. Statements that name `ANNOUNCE` or the tables of `weft status` are let in by their text, since the documented way in SQL has no header, and they hold up no stop.
+A transaction and a load are several statements at one gateway, so theirs are let in and awaited. A `TRAIN` that waits for its job is not: it may wait all night, and the job does not need it.
+Only the process that was announced refuses, so its successor serves at once. And a gateway serves on while all its fellows are away too, or a slip of the operator's would shut out every client.
+
+### A rack
+
+At 37 s each, 400 nodes take four hours to restart. A rack needed no rule of its own: each node is already judged as if all announced nodes were gone, for the catalog and for the copies of files.
+So `ANNOUNCE RACK` writes all absences in one change, and the command waits for one reading in which no node waits for anything. Nodes that are down are left out, since an absence would stop the repair of their copies.

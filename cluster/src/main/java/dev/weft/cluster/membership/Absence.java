@@ -25,14 +25,32 @@ public record Absence(String node, Optional<String> leavingBoot, Duration length
         return snapshot.get(PREFIX + node, Absence.class).isPresent();
     }
 
-    /** Records the absence in place of any other of that node. Its time runs from now. */
-    public void announce(Catalog catalog) {
-        catalog.update(
-                snapshot -> Transaction.on(snapshot).put(PREFIX + node, this).build());
+    /** Whether an absence was announced for this very process, which is not so once the node has started again. */
+    public static boolean awaitsTheEndOf(Snapshot snapshot, String node, String bootId) {
+        return snapshot.get(PREFIX + node, Absence.class)
+                .flatMap(Absence::leavingBoot)
+                .equals(Optional.of(bootId));
     }
 
-    public static void cancel(Catalog catalog, String node) {
-        catalog.update(
-                snapshot -> Transaction.on(snapshot).delete(PREFIX + node).build());
+    /** Records the absence in place of any other of that node. Its time runs from now. */
+    public void announce(Catalog catalog) {
+        announce(catalog, List.of(this));
+    }
+
+    /** Records several in one change, so that no work is moved from one of those nodes to another. */
+    public static void announce(Catalog catalog, List<Absence> absences) {
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            absences.forEach(absence -> change.put(PREFIX + absence.node, absence));
+            return change.build();
+        });
+    }
+
+    public static void cancel(Catalog catalog, List<String> nodes) {
+        catalog.update(snapshot -> {
+            Transaction.Builder change = Transaction.on(snapshot);
+            nodes.forEach(node -> change.delete(PREFIX + node));
+            return change.build();
+        });
     }
 }

@@ -6,9 +6,11 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -60,7 +62,7 @@ public final class GatewayOptions {
 
     /**
      * Does work that is safe to repeat. If a gateway is lost, the work starts again with the next, and if another node
-     * fails, with the same.
+     * fails, with the same. A gateway that is about to be restarted is tried last.
      */
     public <T> T inTurn(GatewayWatchdog.Work<T> work) throws IOException, SQLException {
         if (patienceSeconds < 1) {
@@ -68,9 +70,14 @@ public final class GatewayOptions {
         }
         List<Gateway> gateways = Stream.of(servers.split(",", -1))
                 .map(server -> parse(server.strip()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        int named = gateways.size();
         for (int index = 0; ; index++) {
             try (var gatewayWatchdog = new GatewayWatchdog(gateways.get(index))) {
+                if (gatewayWatchdog.isAway() && named > 1 && index < named) {
+                    gateways.add(gateways.get(index));
+                    continue;
+                }
                 return gatewayWatchdog.guard(gateway -> outlastingNodes(work, gateway));
             } catch (GatewayLost e) {
                 if (index + 1 == gateways.size()) {

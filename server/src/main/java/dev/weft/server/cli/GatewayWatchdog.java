@@ -14,7 +14,8 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -35,13 +36,23 @@ public final class GatewayWatchdog implements AutoCloseable {
     private final Gateway gateway;
     private final CompletableFuture<GatewayLost> loss = new CompletableFuture<>();
     private final Thread watcher;
+    private final boolean away;
 
     /** Returns once the gateway has answered, or throws {@link GatewayLost}. */
     public GatewayWatchdog(Gateway gateway) {
         this.gateway = gateway;
         Socket socket = greet();
-        requireServesClients(socket);
+        Map<String, String> headers = headersFrom(socket);
+        if (headers.containsKey(Probe.NO_CLIENTS_HEADER)) {
+            throw gateway.unreachable(socket, new IOException(headers.get(Probe.NO_CLIENTS_HEADER)));
+        }
+        away = headers.containsKey(Probe.AWAY_HEADER);
         watcher = Thread.ofPlatform().daemon().name("gateway-watchdog").start(() -> watch(socket));
+    }
+
+    /** Whether the gateway said at first that it is about to be restarted. */
+    public boolean isAway() {
+        return away;
     }
 
     /**
@@ -118,22 +129,19 @@ public final class GatewayWatchdog implements AutoCloseable {
     }
 
     /** Reads the headers of the first answer. Any trouble with that is left for the watcher to find. */
-    private void requireServesClients(Socket socket) {
-        Optional<String> obstacle;
+    private static Map<String, String> headersFrom(Socket socket) {
+        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         try {
-            obstacle = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+            new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
                     .lines()
                     .takeWhile(line -> !line.isEmpty())
                     .map(line -> line.split(": *", 2))
-                    .filter(header -> header.length == 2 && header[0].equalsIgnoreCase(Probe.NO_CLIENTS_HEADER))
-                    .map(header -> header[1])
-                    .findFirst();
+                    .filter(header -> header.length == 2)
+                    .forEach(header -> headers.put(header[0], header[1]));
         } catch (IOException | UncheckedIOException _) {
-            return;
+            // Those that came will do.
         }
-        if (obstacle.isPresent()) {
-            throw gateway.unreachable(socket, new IOException(obstacle.get()));
-        }
+        return headers;
     }
 
     /**

@@ -12,6 +12,7 @@ import dev.weft.cluster.rpc.Secret;
 import dev.weft.server.cli.ByteSize;
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayWatchdog;
 import dev.weft.server.node.NodeCommand;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -229,7 +230,15 @@ public final class LocalNodes {
                                 nodes.stream().filter(not(found::contains)).toList())
                         .filter(others -> others.isEmpty() || areAvoided(others, gateway))
                         .isPresent()
-                && ask(gateway, "SHOW SCHEMAS").isPresent();
+                && (isAway(gateway) || ask(gateway, "SHOW SCHEMAS").isPresent());
+    }
+
+    private boolean isAway(int gateway) {
+        try (var watchdog = new GatewayWatchdog(gateway(gateway))) {
+            return watchdog.isAway();
+        } catch (CommandException _) {
+            return false;
+        }
     }
 
     /** Whether the nodes have started, and get no queries only because they are sick, away or draining. */

@@ -159,7 +159,7 @@ final class Node implements AutoCloseable {
         if (training.isComputing()) {
             return Optional.of("a job to leave it");
         }
-        return engine.worksForAnotherGateway() ? Optional.of("the statements that use it to end") : Optional.empty();
+        return engine.unfinishedWork();
     }
 
     Address address() {

@@ -25,6 +25,7 @@ import dev.weft.sql.tables.connector.scope.SettleWrites;
 import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AnalysisSize;
+import dev.weft.sql.trino.admission.AwayGate;
 import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
 import dev.weft.sql.trino.attach.CatalogStatements;
@@ -192,8 +193,16 @@ public final class SqlEngine implements AutoCloseable {
         return SqlReadiness.isReady(membership, nodeId);
     }
 
+    /** What a stop of this node must wait for so that it breaks no statement, as the end of a sentence. */
+    public Optional<String> unfinishedWork() {
+        if (worksForAnotherGateway()) {
+            return Optional.of("the statements that use it to end");
+        }
+        return part(ClusterNode.class).self().gateway() ? part(AwayGate.class).unfinished() : Optional.empty();
+    }
+
     /** Whether this node has a task of a statement that some other node coordinates. */
-    public boolean worksForAnotherGateway() {
+    private boolean worksForAnotherGateway() {
         boolean gateway = part(ClusterNode.class).self().gateway();
         return part(SqlTaskManager.class).getAllTaskInfo().stream()
                 .map(TaskInfo::taskStatus)

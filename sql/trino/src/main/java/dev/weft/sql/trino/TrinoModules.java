@@ -19,6 +19,7 @@ import dev.weft.sql.tables.connector.scope.WriteOutcomes;
 import dev.weft.sql.trino.admission.AbandonedQueryReaper;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.AdmittingDispatcher;
+import dev.weft.sql.trino.admission.AwayGate;
 import dev.weft.sql.trino.admission.CancelById;
 import dev.weft.sql.trino.admission.KillOwnQuery;
 import dev.weft.sql.trino.admission.LongStatements;
@@ -326,6 +327,7 @@ final class TrinoModules {
                 .toInstance(Executors.newCachedThreadPool(
                         Thread.ofPlatform().daemon().name("query-execution-", 0).factory()));
         binder.bind(DispatchManager.class).to(AdmittingDispatcher.class).in(Singleton.class);
+        jaxrsBinder(binder).bind(AwayGate.class);
         jaxrsBinder(binder).bind(StatementGate.class);
         jaxrsBinder(binder).bind(Refusals.class);
         jaxrsBinder(binder).bind(CancelById.class);

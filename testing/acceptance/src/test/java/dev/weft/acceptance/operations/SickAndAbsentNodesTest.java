@@ -6,10 +6,16 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
+import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +48,48 @@ final class SickAndAbsentNodesTest {
             restarted.set(true);
         }
         client.join();
+    }
+
+    @Test
+    void anAbsentGatewayFinishesWhatItsClientsHaveBegunAndTakesNothingNew() throws Exception {
+        try (Sql reader = CLUSTER.connect(leader.index());
+                Sql inTransaction = CLUSTER.connect(leader.index());
+                Statement statement = reader.connection().createStatement()) {
+            // The result is far larger than all buffers, so the statement runs for as long as it is not read.
+            ResultSet rows = statement.executeQuery("SELECT a, lpad('', 1000, CAST(a + b AS varchar))"
+                    + " FROM UNNEST(sequence(1, 200)) p(a), UNNEST(sequence(1, 500)) q(b)");
+            inTransaction.run("START TRANSACTION READ ONLY");
+            String upload = send("POST", "/weft/uploads/v3", "").body();
+            sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(address));
+
+            awaitWait("its clients' statements to end");
+            assertThat(send("POST", "/v1/statement", "SELECT 1").statusCode()).isEqualTo(503);
+            assertThat(send("POST", "/weft/uploads/v3", "").statusCode()).isEqualTo(503);
+            String both =
+                    address + "," + CLUSTER.server((leader.index() + 1) % 3).getAuthority();
+            assertThat(Distribution.weft("sql", "--server", both, "-e", "SELECT 41 + 1")
+                            .orThrow()
+                            .out())
+                    .contains("42");
+            int count = 0;
+            while (rows.next()) {
+                count++;
+            }
+            assertThat(count).isEqualTo(100_000);
+
+            awaitWait("its clients' transactions to end");
+            assertThat(inTransaction.value("SELECT 5")).isEqualTo(5);
+            inTransaction.run("COMMIT");
+            awaitWait("its loads, backups or model files to be done");
+            assertThat(send("DELETE", "/weft/uploads/v3/" + upload, "").statusCode())
+                    .isEqualTo(200);
+
+            Distribution.weft("away", address, "--server", address).orThrow();
+            Distribution.weft("away", address, "--server", address, "--cancel").orThrow();
+            assertThat(reader.value("SELECT 1")).isEqualTo(1);
+        } finally {
+            sql.run("ANNOUNCE NODE '%s' BACK".formatted(address));
+        }
     }
 
     @Test
@@ -100,6 +148,8 @@ final class SickAndAbsentNodesTest {
             assertThatThrownBy(() -> sql.run("ANNOUNCE NODE '%s' AWAY FOR '%s'".formatted(address, length)))
                     .hasMessageContaining("A node can be away for '1s' to '1d'");
         }
+        assertThatThrownBy(() -> sql.run("ANNOUNCE RACK 'default' AWAY FOR '1m'"))
+                .hasMessageContaining("most of the gateways");
         assertThatThrownBy(() -> sql.run("ANNOUNCE NODE 'nobody' BACK")).hasMessageContaining("names 0 nodes");
         assertThatThrownBy(() -> sql.run("ANNOUNCE NODE 'nobody'")).hasMessageContaining("AWAY or BACK");
     }
@@ -134,6 +184,24 @@ final class SickAndAbsentNodesTest {
                 assertThat(client.longValue("SELECT sum(n) FROM appended")).isEqualTo(rows * (rows + 1) / 2);
             }
         }
+    }
+
+    private HttpResponse<String> send(String method, String path, String body)
+            throws IOException, InterruptedException {
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return client.send(
+                    HttpRequest.newBuilder(CLUSTER.server(leader.index()).resolve(path))
+                            .header("X-Trino-User", "loader")
+                            .method(method, HttpRequest.BodyPublishers.ofString(body))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private void awaitWait(String waitsFor) {
+        Await.until(
+                "the stop waits for " + waitsFor, () -> shown("stop_waits_for").contains(waitsFor));
     }
 
     private void awaitHealth(String health) {

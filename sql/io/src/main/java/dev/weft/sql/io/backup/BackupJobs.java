@@ -88,6 +88,11 @@ public final class BackupJobs implements WebService {
         return request.path().size() > 1;
     }
 
+    @Override
+    public boolean isMidway() {
+        return !running.isEmpty();
+    }
+
     /** Forgets the jobs that no client has come for, and with them their keys. */
     void tidy() {
         ended.cleanUp();

@@ -84,6 +84,16 @@ public final class Uploads implements WebService {
     }
 
     @Override
+    public boolean isMidway() {
+        return !uploads.asMap().isEmpty();
+    }
+
+    @Override
+    public boolean awaitsStatementsOf(String user) {
+        return uploadsOf(user).findAny().isPresent();
+    }
+
+    @Override
     public Response answer(Request request) throws IOException {
         List<String> path = request.path();
         if (path.isEmpty() || !path.getFirst().equals("v3")) {

@@ -24,6 +24,16 @@ public interface WebService {
         return false;
     }
 
+    /** Whether a transfer is under way that would be lost with this gateway. An announced stop waits for it. */
+    default boolean isMidway() {
+        return false;
+    }
+
+    /** Whether a user's transfer needs statements to end it, which a gateway then takes even while it is leaving. */
+    default boolean awaitsStatementsOf(String user) {
+        return false;
+    }
+
     /** @param path the segments after the service's name */
     record Request(String method, List<String> path, Map<String, String> parameters, String user, InputStream body) {}
 

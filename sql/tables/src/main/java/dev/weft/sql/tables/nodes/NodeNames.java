@@ -22,4 +22,14 @@ final class NodeNames {
         }
         return matches.getFirst();
     }
+
+    static List<Member> inRack(Snapshot snapshot, String rack) {
+        List<Member> members = Member.allIn(snapshot).stream()
+                .filter(member -> member.rack().equals(rack))
+                .toList();
+        if (members.isEmpty()) {
+            throw new TrinoException(GENERIC_USER_ERROR, "No node is in the rack '" + rack + "'; see system.nodes");
+        }
+        return members;
+    }
 }

@@ -45,7 +45,10 @@ public record NodesExtension(
     }
 
     private Command announcement(Tokens tokens) {
-        String node = node(tokens);
+        boolean rack = tokens.accept("RACK");
+        String name = rack
+                ? tokens.expect(Tokens.Kind.STRING, "a rack's name in quotes").text()
+                : node(tokens);
         Optional<String> length = Optional.empty();
         if (tokens.accept("AWAY")) {
             tokens.expect("FOR");
@@ -55,7 +58,7 @@ public record NodesExtension(
             throw tokens.expected("AWAY or BACK");
         }
         tokens.expectEnd();
-        return new AnnounceNode(catalog, membership, access, node, length);
+        return new AnnounceNode(catalog, membership, access, rack, name, length);
     }
 
     private static String node(Tokens tokens) {

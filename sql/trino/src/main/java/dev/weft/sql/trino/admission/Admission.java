@@ -108,6 +108,7 @@ public final class Admission {
     private final int cores;
     private int leaderlessRounds;
     private long rounds;
+    private long lastRepliesDueRound;
 
     @Inject
     Admission(ClusterNode node, Provider<StatementMemory> memory, Pace pace) {
@@ -177,9 +178,18 @@ public final class Admission {
         find(id).ifPresent(this::discard);
     }
 
-    /** Frees the slot of a statement that will wait for something else, such as a job. */
+    /** Frees the slot of a statement that will wait for a job. That may take hours, and goes on without this gateway. */
     public synchronized void leaveLane(QueryId id) {
-        find(id).ifPresent(this::leaveLane);
+        find(id).ifPresent(statement -> {
+            statement.holdsUpAStop = false;
+            leaveLane(statement);
+        });
+    }
+
+    /** Whether a stop would break a statement, or one has ended so lately that its client may not have heard. */
+    synchronized boolean hasUnfinished() {
+        return rounds < lastRepliesDueRound
+                || byId.values().stream().anyMatch(statement -> statement.holdsUpAStop && !statement.ended);
     }
 
     /**
@@ -212,6 +222,7 @@ public final class Admission {
         long counted = Math.min(statement.bytes, bytes > SHORT_BYTES ? bytes : 0);
         bytesByUser.remove(statement.user, (int) (statement.bytes - counted));
         statement.bytes = counted;
+        statement.holdsUpAStop = !AwayGate.isOperators(text);
         if (TextLane.of(text) == Lane.LOOKUP) {
             statement.withinShare = shares.take(statement.user) || isAdmin(statement.user);
             // A user beyond their share keeps one slot, so that they can always cancel what they have sent.
@@ -354,6 +365,9 @@ public final class Admission {
         if (!statement.ended) {
             statement.ended = true;
             openByUser.remove(statement.user);
+            if (statement.holdsUpAStop) {
+                lastRepliesDueRound = rounds + SILENT_ROUNDS;
+            }
         }
     }
 
@@ -400,7 +414,7 @@ public final class Admission {
             // A leader whose witnesses are absent is as good as none.
             leaderlessRounds = OUTAGE_ROUNDS;
         }
-        if (rounds++ % ROUNDS_A_SECOND == 0) {
+        if (nextRound() % ROUNDS_A_SECOND == 0) {
             fitLanesToCluster();
         }
         for (OpenStatement statement : byId.values()) {
@@ -419,6 +433,10 @@ public final class Admission {
             // Every statement that its text does not show to be a lookup begins in this lane.
             lanes.get(Lane.LIGHT).pace(pace.gapNanos());
         }
+    }
+
+    private synchronized long nextRound() {
+        return rounds++;
     }
 
     private void fitLanesToCluster() {

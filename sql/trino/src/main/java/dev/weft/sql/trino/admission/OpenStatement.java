@@ -17,6 +17,9 @@ final class OpenStatement {
     Lane lane = Lane.LIGHT;
     boolean withinShare;
 
+    /** Whether an announced stop of this gateway waits for it. */
+    boolean holdsUpAStop;
+
     /** Whether its client has asked for results, which is what starts a statement in Trino's protocol. */
     boolean submitted;
 

@@ -56,6 +56,10 @@ public final class OpenTransactions {
         }
     }
 
+    synchronized boolean areOpen() {
+        return users.keySet().stream().anyMatch(transactions::transactionExists);
+    }
+
     /** Refuses to let a user into another's transaction, which would lend her the other's rights. */
     public synchronized void requireOwn(TransactionId id, String user) {
         Permissions.require(users.getOrDefault(id, user).equals(user), "use another user's transaction");

@@ -46,9 +46,7 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
 
     @Override
     public void filter(ContainerRequestContext request) throws IOException {
-        if (!request.getMethod().equals("POST")
-                || request.getUriInfo().getMatchedResources().stream()
-                        .noneMatch(QueuedStatementResource.class::isInstance)) {
+        if (!postsAStatement(request)) {
             return;
         }
         String user = ServletSecurityUtils.authenticatedIdentity(request)
@@ -60,8 +58,15 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
             audit.refused(Optional.of(user), HostFilter.addressOf(request), refusal.getMessage());
             QueryResults reply = Refusals.firstReply(
                     request.getUriInfo(), ids.createNextQueryId(), refusal, FirstReplies.areReadBy(request));
-            turnAway(request, Response.ok(reply, MediaType.APPLICATION_JSON_TYPE));
+            turnAway(
+                    request, Response.ok(reply, MediaType.APPLICATION_JSON_TYPE).build());
         }
+    }
+
+    static boolean postsAStatement(ContainerRequestContext request) {
+        return request.getMethod().equals("POST")
+                && request.getUriInfo().getMatchedResources().stream()
+                        .anyMatch(QueuedStatementResource.class::isInstance);
     }
 
     private void admit(ContainerRequestContext request, String user) throws IOException {
@@ -82,7 +87,8 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
                         request,
                         Response.status(Response.Status.REQUEST_ENTITY_TOO_LARGE)
                                 .type(MediaType.TEXT_PLAIN)
-                                .entity("The statement is too long; split it, or use weft load"));
+                                .entity("The statement is too long; split it, or use weft load")
+                                .build());
                 return;
             }
             request.setEntityStream(new ByteArrayInputStream(text));
@@ -120,10 +126,9 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
         }
     }
 
-    private static void turnAway(ContainerRequestContext request, Response.ResponseBuilder response)
-            throws IOException {
+    static void turnAway(ContainerRequestContext request, Response response) throws IOException {
         // A client that is cut off while it sends would never read the reason.
         ByteStreams.exhaust(ByteStreams.limit(request.getEntityStream(), 32L * BYTES_MAX));
-        request.abortWith(response.build());
+        request.abortWith(response);
     }
 }

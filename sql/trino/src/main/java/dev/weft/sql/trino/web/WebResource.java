@@ -9,6 +9,8 @@ import com.google.common.collect.Maps;
 import com.google.common.io.ByteStreams;
 import com.google.inject.Inject;
 import com.google.inject.Module;
+import com.google.inject.Singleton;
+import dev.weft.cluster.base.Registration;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.SignIn;
@@ -49,9 +51,11 @@ public final class WebResource {
 
     private final Services services;
     private final HttpRequestSessionContextFactory identities;
+    private final Leaving leaving;
 
     @Inject
-    WebResource(Services services, HttpRequestSessionContextFactory identities) {
+    WebResource(Services services, HttpRequestSessionContextFactory identities, Leaving leaving) {
+        this.leaving = leaving;
         this.services = services;
         this.identities = identities;
     }
@@ -62,6 +66,7 @@ public final class WebResource {
                 .collect(toMap(WebService::name, service -> service)));
         return binder -> {
             binder.bind(Services.class).toInstance(services);
+            binder.bind(Leaving.class).in(Singleton.class);
             jaxrsBinder(binder).bind(WebResource.class);
             jaxrsBinder(binder).bindInstance(new PublicPages(extensions));
         };
@@ -98,11 +103,14 @@ public final class WebResource {
         }
         Identity identity = identities.extractAuthorizedIdentity(request, headers);
         Map<String, String> parameters = Maps.transformValues(uri.getQueryParameters(), List::getFirst);
-        try {
+        try (Registration _ = leaving.answering()) {
             SignIn.requireConfirmed(identity.getExtraCredentials());
             var asked = new WebService.Request(
                     request.getMethod(), path.subList(2, path.size()), parameters, identity.getUser(), body);
-            WebService.Response response = service.answer(asked);
+            if (!service.isStep(asked) && leaving.takesNothingNew()) {
+                return Leaving.refusal();
+            }
+            WebService.Response response = counted(service.answer(asked));
             request.setAttribute(STEP, service.isStep(asked));
             // Compression would drop the length, which is all that tells a client that a body broke off.
             return ok(response).encoding("identity").build();
@@ -114,6 +122,15 @@ public final class WebResource {
         } finally {
             drain(body);
         }
+    }
+
+    private WebService.Response counted(WebService.Response response) {
+        return new WebService.Response(
+                response.contentType(), new WebService.Body(response.body().length(), out -> {
+                    try (Registration _ = leaving.answering()) {
+                        response.body().writer().writeTo(out);
+                    }
+                }));
     }
 
     private static Response.Status statusOf(Exception failure) {

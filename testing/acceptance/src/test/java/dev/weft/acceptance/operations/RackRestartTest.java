@@ -1,0 +1,81 @@
+package dev.weft.acceptance.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.Distribution;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.PortRange;
+import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The only gateway is in the default rack, and two workers are in another. */
+final class RackRestartTest {
+    private static final String HEALTH = "SELECT health FROM system.nodes ORDER BY rack";
+
+    @AutoClose
+    private final LocalCluster cluster = LocalCluster.of(1).memory("1G").start();
+
+    @AutoClose
+    private final PortRange ports = PortRange.claim(2);
+
+    @AutoClose
+    private final Sql sql = cluster.connect();
+
+    private final List<Process> workers = new ArrayList<>();
+
+    @AfterEach
+    void killTheWorkers() {
+        workers.forEach(worker -> worker.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void aRackLeavesAsOneUnlessItHasTheLastCopies() throws IOException {
+        assertThat(cluster.weft("away", "--rack=default").err()).contains("restart its nodes one at a time");
+        assertThat(cluster.weft("away", "--rack=east").err()).contains("No node is in the rack 'east'");
+        assertThat(cluster.weft("away", "node-0", "--rack=east").exitCode()).isEqualTo(2);
+        startWorker(0);
+        startWorker(1);
+        Await.until("all serve", () -> sql.longValue("SELECT count(*) FROM system.nodes WHERE serving") == 3);
+        sql.execute("CREATE TABLE t AS SELECT 7 n");
+
+        sql.run("ANNOUNCE NODE 'node-0' AWAY FOR '1h'");
+        assertThat(sql.rows("ANNOUNCE RACK 'east' AWAY FOR '1h'")).hasSize(2);
+        Await.until(
+                "the rack waits for the gateway",
+                () -> sql.column("SELECT stop_waits_for FROM system.nodes WHERE rack = 'east'")
+                        .contains("another holder of its files to be back"));
+        sql.run("ANNOUNCE NODE 'node-0' BACK");
+        cluster.weft("away", "--rack=east", "--cancel").orThrow();
+        assertThat(sql.column(HEALTH)).doesNotContain("away");
+
+        assertThat(cluster.weft("away", "--rack=east").orThrow().out())
+                .isEqualTo("The rack east can be stopped now.\n");
+        killTheWorkers();
+        assertThat(sql.column(HEALTH)).endsWith("away", "away");
+        assertThat(sql.value("TABLE t")).isEqualTo(7);
+    }
+
+    private void startWorker(int index) throws IOException {
+        String name = "east-" + index;
+        workers.add(new ProcessBuilder(
+                        Distribution.launcher().toString(),
+                        "node",
+                        "--dir=" + cluster.dir().resolve(name),
+                        "--gateways=" + cluster.server(0).getAuthority(),
+                        "--port=" + (ports.first() + index),
+                        "--machine=" + name,
+                        "--rack=east",
+                        "--secret-file=" + cluster.dir().resolve("secret"),
+                        "--memory=1G",
+                        "--threads=1")
+                .redirectErrorStream(true)
+                .redirectOutput(cluster.dir().resolve(name + ".out").toFile())
+                .start());
+    }
+}
