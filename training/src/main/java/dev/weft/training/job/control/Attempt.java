@@ -350,7 +350,7 @@ final class Attempt {
         }
         return new JobStatus(
                 grantPolicy.finished() < 0 ? OptionalLong.empty() : OptionalLong.of(grantPolicy.finished()),
-                commits.latestLoss(),
+                commits.lossOf(grantPolicy.finished()),
                 grantPolicy.iterationMillis() > 0
                         ? OptionalDouble.of(grantPolicy.iterationMillis())
                         : OptionalDouble.empty(),

@@ -148,8 +148,8 @@ final class CommitQueue {
         return divergedAt;
     }
 
-    OptionalDouble latestLoss() {
-        return losses.latest();
+    OptionalDouble lossOf(long iteration) {
+        return losses.of(iteration);
     }
 
     private Map<String, Saved> sharesOf(long version) {

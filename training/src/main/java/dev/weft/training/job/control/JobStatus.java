@@ -8,6 +8,7 @@ import java.util.OptionalLong;
  * How a running job is doing.
  *
  * @param iteration the last that every node has finished, committed or not
+ * @param loss of that very iteration, although the node that computes the losses may be further
  * @param activity what a job that is not iterating is busy with, when nothing is wrong
  */
 public record JobStatus(

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 final class LossLedger {
     private final boolean computesLoss;
     private final NavigableMap<Long, IterationLoss> losses = new TreeMap<>();
-    private OptionalDouble latest = OptionalDouble.empty();
+    private Optional<IterationLoss> lastTaken = Optional.empty();
     private long handedOver;
 
     LossLedger(long fromVersion, boolean computesLoss) {
@@ -22,7 +22,6 @@ final class LossLedger {
     void add(IterationLoss loss) {
         if (loss.iteration() > handedOver) {
             losses.put(loss.iteration(), loss);
-            latest = OptionalDouble.of(loss.value());
         }
     }
 
@@ -34,6 +33,7 @@ final class LossLedger {
         }
         losses.headMap(upTo, true).clear();
         handedOver = upTo;
+        lastTaken = taken.isEmpty() ? lastTaken : Optional.of(taken.getLast());
         return Optional.of(taken);
     }
 
@@ -42,7 +42,12 @@ final class LossLedger {
         return handedOver;
     }
 
-    OptionalDouble latest() {
-        return latest;
+    /** The loss of an iteration, unless it is yet to come or a later one has been handed over. */
+    OptionalDouble of(long iteration) {
+        return Optional.ofNullable(losses.get(iteration))
+                .or(() -> lastTaken.filter(last -> last.iteration() == iteration))
+                .stream()
+                .mapToDouble(IterationLoss::value)
+                .findFirst();
     }
 }

@@ -29,6 +29,16 @@ final class JobStateMachineTest {
         assertThat(world.millisWithoutGrant).isEqualTo(atFirst);
     }
 
+    /** Each loss here equals its iteration, and the node that computes it reports before the others. */
+    @Test
+    void theStatusShowsTheLossOfTheIterationThatItNames() {
+        World world = new World(3, ENDLESS);
+        world.runUntil(() -> world.iteration > 2);
+        world.afterEachEvent = () -> assertThat(world.status().loss())
+                .hasValue((double) world.status().iteration().orElseThrow());
+        world.runUntil(() -> world.commits.size() > 3);
+    }
+
     /** A spool lasts 200 seconds here, so asking for the next halfway through would be too late. */
     @Test
     void aSlowScanIsBegunInTime() {

@@ -47,6 +47,7 @@ final class World {
     /** The nodes that save a version at once, however long the others take. */
     final Set<NodeProcessId> quickSavers = new HashSet<>();
 
+    Runnable afterEachEvent = () -> {};
     final List<IterationLoss> writtenLosses = new ArrayList<>();
     final List<String> doubted = new ArrayList<>();
     final Set<String> accused = new HashSet<>();
@@ -112,6 +113,7 @@ final class World {
 
     void tell(DriverEvent event) {
         jobStateMachine.handle(event, now).forEach(this::obey);
+        afterEachEvent.run();
     }
 
     JobStatus status() {
@@ -265,7 +267,8 @@ final class World {
             iteration++;
             computing = false;
             idleSince = now;
-            List<IterationLoss> losses = iteration == 0 ? List.of() : List.of(new IterationLoss(iteration, 1, 0));
+            List<IterationLoss> losses =
+                    iteration == 0 ? List.of() : List.of(new IterationLoss(iteration, iteration, 0));
             boolean kept = grant.keep().contains(iteration);
             if (kept && saveMillis > 0) {
                 saveSlowly(iteration);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -89,7 +90,12 @@ final class JobRow {
         String busy = job.stopping() ? "stopping" : "running";
         values.put("state", status.stalledBecause().isPresent() ? "stalled" : busy);
         values.put("nodes", (long) status.nodes());
-        status.iteration().ifPresent(iteration -> values.put("iteration", iteration));
+        status.iteration().ifPresent(iteration -> {
+            // The committed version's loss goes only with its own iteration.
+            if (!Objects.equals(values.put("iteration", iteration), iteration)) {
+                values.remove("loss");
+            }
+        });
         status.loss().ifPresent(loss -> values.put("loss", loss));
         status.samplesPerSecond(job.terms().batchSize()).ifPresent(speed -> values.put("samples_per_second", speed));
         status.millisLeft().ifPresent(millis -> values.put("seconds_left", millis / 1e3));
