@@ -99,6 +99,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Where copies go](copy-placement.md) | Fixed groups of machines, and how a group moves |
 | [Small groups on planned triples](small-groups.md) | Sealing, shared repair and balancing, and what they cost in the chance of a loss |
 | [Collecting files](collection.md) | Deleting within seconds, and never a file that is needed |
+| [Room for saves](room-for-saves.md) | Why a save asks for room before it is sent, and a third copy waits |
 | [Kept files](kept-files.md) | A day's grace for what nothing needs, which costs no room |
 | [One time for the catalog](catalog-time.md) | Dates by the median clock, and ages by time that was seen to pass |
 | [Checks that a stop has no time for](skipped-checks.md) | A stop skips a check of held-out rows, and the next job makes it up |

@@ -318,6 +318,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
 | HANG | [A dead node could not be drained, nor a dead gateway replaced, while a long job ran](running-job-held-up-the-drain-of-a-dead-node.md) |  | fixed |
+| PROMISE | [Saves and third copies filled one disk while others had room, which cost the job its attempt](one-short-disk-cost-a-job-its-attempt.md) |  | fixed |
 | PROMISE | [A backup held versions beyond keep_versions, with deleted rows](backup-holds-uncounted-versions.md) | R5 | fixed |
 | PROMISE | [Tables' files moved to and fro for as long as a job ran](balancer-chased-a-jobs-files.md) |  | fixed |
 | PROMISE | [After an upgrade, a backup that had broken off blocked restores and expiry](broken-off-backup-of-format-3-blocked-restores.md) |  | fixed |
@@ -763,6 +764,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [A stopped search committed a version with one copy, or threw its trials away](stopped-search-committed-one-copy.md) | X3, X10 | fixed |
+| WRONG | [The progress line and `system.jobs` could pair an iteration with the loss of another](progress-paired-an-iteration-with-another-loss.md) |  | fixed |
 | WRONG | [While the largest node was down, a search failed its best trial and a schedule skipped its run](absent-node-made-a-model-too-large.md) | X1 | fixed |
 | WRONG | [A page of a mapped scratch file that came back damaged silently changed the weights](damaged-scratch-pages-changed-the-weights.md) | I1 | fixed |
 | WRONG | [What a query had spilled was read back unchecked, so a lost write could change an answer or a job's rows](damaged-spills-changed-answers.md) |  | fixed |

@@ -9,14 +9,19 @@ import java.util.OptionalLong;
  * @param minCopies the write fails rather than make fewer. Only a cluster with fewer machines than {@code copies} up
  *     ever makes fewer than {@code copies}, and it makes the rest when it can
  * @param key if absent, the file goes to a copy group of the writer's own. One with three copies goes elsewhere while
- *     each of those has a node that is down
+ *     each of those has a node that is down, and a large one that is not kept while one is short of room
  * @param kept whether the copies stay for the time of retention once nothing needs the file, while there is room
+ * @param canWait whether the write fails rather than take room that a job's next saves may need
  */
-public record CopyPlacement(int copies, int minCopies, OptionalLong key, boolean kept) {
+public record CopyPlacement(int copies, int minCopies, OptionalLong key, boolean kept, boolean canWait) {
     public CopyPlacement {
         if (minCopies < 1 || copies < minCopies) {
             throw new IllegalArgumentException("Cannot keep " + copies + " copies, and at least " + minCopies);
         }
+    }
+
+    public CopyPlacement(int copies, int minCopies, OptionalLong key, boolean kept) {
+        this(copies, minCopies, key, kept, false);
     }
 
     /** The placement of a file that is deleted as soon as nothing needs it. */
@@ -50,7 +55,11 @@ public record CopyPlacement(int copies, int minCopies, OptionalLong key, boolean
 
     /** Files with equal keys go to the same nodes, whoever writes them, while those nodes are up. */
     public CopyPlacement byKey(long key) {
-        return new CopyPlacement(copies, minCopies, OptionalLong.of(key), kept);
+        return new CopyPlacement(copies, minCopies, OptionalLong.of(key), kept, canWait);
+    }
+
+    public CopyPlacement thatCanWait() {
+        return new CopyPlacement(copies, minCopies, key, kept, true);
     }
 
     /** Like {@link #byKey}, but the turns 0, 1, 2 and so on of one series, such as a table's buckets, are dealt evenly over the nodes. */

@@ -12,7 +12,7 @@ public final class DiskReserve {
     public static final long BYTES = 256 << 20;
 
     /** Scratch files leave this much above the reserve, and a quarter of their own size. */
-    static final long HEADROOM_BYTES = 64 << 20;
+    public static final long HEADROOM_BYTES = 64 << 20;
 
     /** So much may be written between two looks at the disk. */
     private static final long BYTES_PER_LOOK = 2 << 20;

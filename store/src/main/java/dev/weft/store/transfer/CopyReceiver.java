@@ -32,6 +32,7 @@ public final class CopyReceiver implements AutoCloseable {
     private final LocalCopies copies;
     private final GroupView view;
     private final GroupSize size;
+    private final RoomLedger room;
     private final ReadWriteLock admissions = new ReentrantReadWriteLock();
 
     /** Copies that wait for their next piece. Whoever removes one from the map owns its draft. */
@@ -42,7 +43,17 @@ public final class CopyReceiver implements AutoCloseable {
         this.copies = copies;
         this.view = view;
         this.size = size;
+        this.room = new RoomLedger(copies::freeBytes, cluster.clock());
         cluster.rpc().handleWithBytes(FileCalls.APPEND, piece -> RpcMessage.of(receive(piece.value(), piece.data())));
+        cluster.rpc().handle(FileCalls.CLAIM, room::grant);
+        cluster.rpc().handle(FileCalls.RELEASE, file -> {
+            room.expect(file, 0);
+            return null;
+        });
+    }
+
+    RoomLedger room() {
+        return room;
     }
 
     /**
@@ -104,6 +115,7 @@ public final class CopyReceiver implements AutoCloseable {
                 return failure("lost the start of a file");
             }
             draft.write(bytes);
+            room.expect(file.id(), Math.max(0, file.size() - draft.size()));
             if (draft.size() < file.size()) {
                 waiting.put(id, new Arrival(draft, Deadline.after(PATIENCE, cluster.clock())));
                 draft = null;

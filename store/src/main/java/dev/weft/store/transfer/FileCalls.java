@@ -1,6 +1,7 @@
 package dev.weft.store.transfer;
 
 import dev.weft.cluster.rpc.Endpoint;
+import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
 import dev.weft.store.disk.LocalCopies.Finding;
 import java.nio.ByteBuffer;
@@ -16,6 +17,11 @@ final class FileCalls {
     static final Endpoint<Range, Bytes> READ = new Endpoint<>("store.read", Range.class, Bytes.class);
     static final Endpoint<Files, Files> HAS = new Endpoint<>("store.has", Files.class, Files.class);
     static final Endpoint<FileRef, Void> DISCARD = new Endpoint<>("store.discard", FileRef.class, Void.class);
+    static final Endpoint<Claim, Boolean> CLAIM = new Endpoint<>("store.claim", Claim.class, Boolean.class);
+    static final Endpoint<FileId, Void> RELEASE = new Endpoint<>("store.release", FileId.class, Void.class);
+
+    /** Asks for a file's room, on condition that it leaves enough for so many more files. */
+    record Claim(FileId file, long size, int filesLeft) {}
 
     /**
      * A piece of a new file, whose bytes travel beside this record. The piece that reaches the file's end is answered

@@ -33,13 +33,18 @@ public final class ReplicatingWriter extends FileWriter {
     @Override
     public void write(ByteBuffer bytes) {
         draftCopy.write(bytes);
-        moved.run();
+        grown();
     }
 
     @Override
     public void write(MemorySegment bytes) {
         draftCopy.write(bytes);
+        grown();
+    }
+
+    private void grown() {
         moved.run();
+        replicator.checkDraft(draftCopy, placement);
     }
 
     @Override

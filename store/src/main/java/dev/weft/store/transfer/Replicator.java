@@ -39,6 +39,7 @@ public final class Replicator {
     private final Executor executor;
     private final GroupView view;
     private final GroupChooser chooser;
+    private final RoomSeeker roomSeeker;
     private final CopyReceiver copyReceiver;
     private final BanList<String> suspects = new BanList<>(Duration.ofSeconds(10));
 
@@ -48,6 +49,14 @@ public final class Replicator {
         this.view = view;
         this.chooser = new GroupChooser(cluster, view);
         this.copyReceiver = copyReceiver;
+        this.roomSeeker = new RoomSeeker(cluster, chooser, copyReceiver.room());
+    }
+
+    /** @throws StoreException if the draft has grown too large for a file that can wait */
+    void checkDraft(DraftCopy draftCopy, CopyPlacement placement) {
+        if (placement.canWait()) {
+            roomSeeker.requireRoomToDraft(draftCopy.size());
+        }
     }
 
     /** @param file describes the sealed draft, in any group */
@@ -92,7 +101,8 @@ public final class Replicator {
         StoredFile run() throws InterruptedException {
             Deadline deadline = null;
             for (int attempt = 0; attempt < ATTEMPTS_MAX; attempt++) {
-                Optional<Choice> choice = chooser.choose(placement, sealed.id().serial(), avoided);
+                Optional<Choice> choice = chooser.choose(placement, sealed.id().serial(), avoided)
+                        .map(usual -> roomSeeker.choose(usual, sealed, placement, avoided));
                 if (choice.isPresent() && copyTo(choice.get(), attempt)) {
                     return new StoredFile(
                             sealed.inGroup(choice.get().group()),

@@ -40,7 +40,8 @@ import java.util.concurrent.Executors;
 public final class ThirdCopyService implements AutoCloseable {
     private static final Logger LOG = Logger.get(ThirdCopyService.class);
     private static final Endpoint<Copy, FileRef> COPY = new Endpoint<>("version.copy", Copy.class, FileRef.class);
-    private static final CopyPlacement SAFE = CopyPlacement.exactly(Version.SAFE_COPIES);
+    private static final CopyPlacement SAFE =
+            CopyPlacement.exactly(Version.SAFE_COPIES).thatCanWait();
     private static final Duration DELAY = Duration.ofSeconds(Long.getLong("weft.safekeeping-seconds", 300));
     private static final Duration COPY_TIMEOUT = Duration.ofMinutes(30);
     private static final int FILES_AT_ONCE = 64;
@@ -130,7 +131,10 @@ public final class ThirdCopyService implements AutoCloseable {
         for (List<FileRef> files : Lists.partition(versionManifest.tileFiles(), FILES_AT_ONCE)) {
             FanOut.run(files, file -> copies.put(file, copy(file, lease)));
         }
-        return store.writeManifest(lease, SAFE, versionManifest.in(copies).toManifest())
+        return store.writeManifest(
+                        lease,
+                        CopyPlacement.exactly(Version.SAFE_COPIES),
+                        versionManifest.in(copies).toManifest())
                 .ref();
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.training.job.records;
 
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.DiskReserve;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.FileRef;
@@ -33,10 +34,12 @@ public final class ThirdCopyRecord {
         return transaction.build();
     }
 
-    /** Refuses if a disk is short of room, since a spare copy must never be what fills one. */
+    /** Refuses if a disk is short of room. Each file asks for its own too, but those before the first refusal are written in vain. */
     public static void requireRoom(StoreStatus status, Version version) {
         var disks = status.nodes().stream().filter(node -> node.files() > 0).toList();
-        if (disks.stream().anyMatch(disk -> disk.freeBytes() < ROOM_IN_VERSIONS * version.bytes() / disks.size())) {
+        if (disks.stream()
+                .anyMatch(disk ->
+                        disk.freeBytes() - DiskReserve.BYTES < ROOM_IN_VERSIONS * version.bytes() / disks.size())) {
             throw new ClusterException("A disk is too full for it");
         }
     }
