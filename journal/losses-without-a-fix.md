@@ -167,3 +167,27 @@ But in H4, A is killed, B and C commit together, and B is then stopped in order.
 - *A core while A's port refuses connections.* The objection is that A and B stop if C dies just as A returns. But an A that was dead returns by a restart, and then A and B stop today too: that is this very bug. Only an A that was wrongly taken for dead, as behind a firewall that rejects, makes a new stop.
 
 Neither is built or simulated. So H4 is open with fixes left to try, and has not been shown to be beyond one.
+
+## What is left
+
+We then accepted that a catalog stops when most of its witnesses are lost at once. That removed the fourth and fifth promises above, and [closed](witnesses.md#a-panel-that-always-binds) every shape with three workers or more.
+That includes the only gateway beside four workers, or beside three of which two share a rack: a jury of five never spared a rack either. These premises remain.
+
+1. **Serving.** The catalog goes on without any one worker, together with any one of three gateways. Five gateways go on without any two, given their witnesses.
+2. **Starting.** Once all gateways are up, a start goes on without any one worker, unless that is the only one.
+3. **One gateway** and **replacing**, as at the top.
+
+Each argument gives two runs that are the same in every bit to the nodes that must answer. In one they have missed a confirmed change, and in the other a premise demands that they serve. Nobody else has checked this table yet.
+
+| Shape and fault | The two runs | Verdict |
+|---|---|---|
+| One or three gateways, at most two workers, a resume | The first argument above. With one gateway G, the sides are {G, V} and {G, W} | No fix |
+| Five gateways without workers, a resume | {A, B, C} confirm, C is resumed, and {C, D, E} answer. Or C was paused | No fix, by 1. Four of five would be one, and would make five gateways no better than three |
+| Five gateways, one or two workers, two resumes | Without E and W, {A, B, C, D, V} confirm. Then {C, D, E, W} must serve, since A and B may fail, unless V is the witness. So a witness must be named, and with V named, {A, B, C, D} confirm without it, and {C, D, E, V} answer | No fix, by 1 |
+| At most one worker, most gateways on old disks | The worker is down while a change is confirmed, all stop, and the gateways are put back. Or all stopped when the copies were made | No fix, by 1 |
+| Two workers, most gateways on old disks | The same, where W is down for the change and V for the start | No fix, by 1 and 2. **Without 2 there is one:** let each commit reach one of the two, and each start hear both. The usual cluster of five would then need `weft recover` after any loss of power that kills a worker. Not built |
+| Copies from a time with fewer than three workers, or such a time since | The gateways know only that time's workers, so this is one of the rows above | No fix |
+| Gateways and one of three witnesses forget together | By 1, the change reached only V and W, and only W and X need answer. W has forgotten | No fix. Among five seats, [four of five](#larger-quorums) would outlast two such witnesses, and would let one rack in three stop the catalog. That is a price and no proof |
+| Most gateways forget, and all witnesses that saw the change are wiped | No disk has a trace of the change. By *replacing*, a cluster whose witnesses were wiped goes on | No fix |
+| The only gateway's later changes | They go with their only copy | No fix. It stops |
+| The store's old disks return together | Each holder's disk is replaced in turn, a write is confirmed as *replacing* demands, and all the old disks are put back. Its bytes are then on no running machine | No rule can read them, and none can refuse the write, since a cluster whose disks really died is the same until then. Reads fail, and name the folders that have them |

@@ -130,7 +130,7 @@ The list is frozen: a promise is kept by fixing the system, and never by changin
 | P91 | A full or failing disk commits nothing wrong, and its gateway hands over the lead. | docs/storage.md; docs/operating.md | 256 MB; 30 s |
 | P92 | A drain costs no copy. | docs/guarantees.md; docs/storage.md |  |
 | P93 | With a minority of the gateways lost nothing stops; one gateway restarted with any disk needs no operator. | docs/cluster.md; docs/limits.md | 1 of 3; 2 of 5 |
-| P94 | When all gateways restart and at most a minority lost their disks, they go on once all are up, with nothing lost. | docs/cluster.md |  |
+| P94 | When all gateways restart and at most a minority lost their disks, they go on once all are up, with most witnesses or half of fewer than three workers, and nothing is lost. | docs/cluster.md |  |
 | P95 | Without a majority, a gateway answers with an error, and never with stale data. | docs/cluster.md; docs/guarantees.md | within 40 s |
 | P96 | weft recover loses only what no running gateway has, and jobs go on to the same bits. | docs/cluster.md; docs/guarantees.md |  |
 | P97 | A folder of another cluster or another format is refused, and left unchanged. | docs/design-cluster.md; docs/operating.md |  |
@@ -216,6 +216,6 @@ Someone who wrote none of the code added these from the documents of format 3.
 | P135 | SET DATA TYPE only widens a column, and changes no value. | docs/tables.md |  |
 | P136 | A load keeps each value's meaning, or refuses it. | docs/guarantees.md |  |
 | P137 | A node whose disk is not mounted does not start. | docs/storage.md |  |
-| P138 | Gateways on old disks, or resumed from a snapshot of their memory, undo nothing while the named assumptions hold. | docs/guarantees.md | 3 workers; 5 for an only gateway |
+| P138 | Gateways on old disks, or resumed from a snapshot of their memory, undo nothing while the named assumptions hold. | docs/guarantees.md | 3 workers |
 | P139 | A table's unneeded files, and a drained node's copies, are kept for the retention but count as free. This qualifies P90. | docs/storage.md | a day |
 | P140 | A confirmed commit to an attached table that Weft created survives detaching, a restore and a recovery, and Weft deletes no other program's file. | docs/guarantees.md |  |

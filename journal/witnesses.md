@@ -1,4 +1,6 @@
-# Witnesses: workers vote while a gateway is absent
+# Witnesses: workers vote beside the gateways
+
+The first sections describe the design as it was first built. [The last](#a-panel-that-always-binds) says what changed when the panel came to bind always.
 
 ## The problem
 
@@ -173,3 +175,31 @@ than any difference. There must be one, since a commit and a read now wait for t
 
 At first a read waited for all that any follower had synced. Beside 16 writers it then took 4.5 and 9.7 ms, against 0.7. For one release followers reported only
 what they had synced 100 ms ago. We took that back, since it could give a wrong answer.
+
+## A panel that always binds
+
+**The problem.** All gateways together were a quorum, so witnesses saw nothing while all were up. [Most gateways on old disks, or resumed,](bugs/most-gateways-served-from-their-past.md) could therefore serve from their past.
+The defence was `Hearing`, which waits for half of *all* workers at a cold start, and still misses a change that few of them had saved.
+
+| Option | Verdict |
+|---|---|
+| An even number of plain Raft voters, with workers among them | In a small model of 20,000 schedules, a cold start of old gateways beside one dead worker lost changes in 1,082, and two resumed gateways of five in 986. Each voting worker holds the whole catalog, and may have to lead. Not built |
+| A jury for every commit, on top of the panel | Two mechanisms and two syncs for one purpose. Not built |
+| **Drop the quorum of all gateways where the panel binds** | Built. The same small model lost nothing |
+
+Every new quorum was a quorum before, so nothing that was safe became unsafe. And any two now share a witness, so the gateways may all forget. They then stop, and do not heal: a witness has an entry's name, and not its content.
+
+- **Wiped seats.** Three new disks under a panel of three would stop it for good. So a seat is now called by its address, and a node there without the token answers *vacant*. If all gateways agree, and every seat agrees or is vacant, nobody is left who could object. A vacant seat does not count towards a majority, since the dead seat beside it may be the one that knows. A seat whose disk fails is merely silent.
+- **`Hearing` stays** for a start that no binding panel vouches for: few workers, wiped seats, or disks from before the panel. Otherwise a start waits five seconds for stragglers, and then only for most seats. Retired witnesses keep their files, so a disk that names an older panel meets someone who has seen that panel's end.
+- **Four of six.** Beside five gateways a single seat now stands in for the fourth gateway: three go on only with it. Two such quorums share two members, so one may be resumed. The seat must outlast its worker's death, or the panel would shrink to none and let three go on.
+- **Seats leave sick and announced workers,** since each commit now waits for them. We first let that shrink a panel of five to three, which outlasts fewer deaths than five with two slow members. Now they leave only for a spare.
+- **Deleted:** the 10 ms of grace in `CommitGate` and `Poll`, and the jury's exception for racks. A read asks gateways and witnesses at once.
+
+**The price** is that the catalog stops when most witnesses are lost at once: two of three or four workers, or three of five seats. `weft away` and drains refuse that by the same `Quorum`.
+
+**The simulation** first stopped for good in 21 of 400 schedules. That was the model's fault: it allowed one call to each worker, so a wiped worker's old seat starved its new one. Its first runs with most gateways forgetting also forked at index 0, since the model's empty disks found a new cluster, which the product's do not.
+That kind of schedule now gives most gateways only copies that name a binding panel, and lets one worker lose its disk. The referee excuses a stop there only if no gateway has all that the witnesses saw, or logs have forked, and then demands that `weft recover` ends it.
+
+SIMTABLE
+
+Under a binding panel, 12,000 schedules no longer showed that a forked voter must not count. Beside a sixth vote 224 did, so the rule stays. Four seeds that had once reached rare states no longer do, and those states are now written out in tests.

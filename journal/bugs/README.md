@@ -24,7 +24,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [In a cluster with few workers, a gateway that is resumed from a snapshot of its memory can undo a confirmed change](gateway-resumed-from-memory-forgets-commits.md) |  | **open** |
 | LOSS | [A gateway that was resumed from a snapshot of its memory could undo a confirmed change, although workers were running](gateway-resumed-from-memory-undid-commits.md) |  | fixed |
 | LOSS | [A gateway gave up what it had been sent, and the recovery then went on from another's damaged log](gateway-went-back-for-the-stump-of-another.md) |  | fixed |
-| LOSS | [If most gateways start on old disks, they can serve while the workers that know better are down](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
+| LOSS | [In a cluster with few workers, gateways on old disks can serve while the workers that know better are down](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
+| LOSS | [Most gateways that were put back or resumed could serve from their past, however many workers there were](most-gateways-served-from-their-past.md) |  | fixed |
 | LOSS | [Gateways that started on old disks served without their later changes unless a worker objected within five seconds](gateways-served-before-their-workers-came.md) |  | fixed |
 | LOSS | [Gateways went on by themselves without commits of which a leader had told them](gateways-went-on-without-commits-that-they-were-told-of.md) |  | fixed |
 | LOSS | [A gateway that began empty and was half filled passed for a whole one, so confirmed changes were lost without a word](half-filled-gateway-passed-for-a-whole-one.md) |  | fixed |
@@ -98,7 +99,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A node whose clock was reset could not join over encrypted links](reset-clock-keeps-a-node-out-of-encrypted-links.md) |  | fixed |
 | PROMISE | [With one of three gateways down, restarting a second stopped the catalog, although workers were running](restart-with-a-gateway-down-stopped-the-catalog.md) |  | fixed |
 | PROMISE | [In a cluster without workers, with one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
-| PROMISE | [Gateways that restart together do not serve until half of the workers are up](restarted-gateways-wait-for-workers.md) |  | **open** |
+| PROMISE | [Gateways that restart together do not serve until half of the workers are up](restarted-gateways-wait-for-workers.md) |  | fixed |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |
 | PROMISE | [`weft status` printed nothing while dedicated gateways had no worker](status-waited-for-a-worker.md) | B25 | fixed |
 | PROMISE | [A stopped catalog named nodes that it did not wait for, and gave the same advice for every cause](stopped-catalog-named-the-wrong-nodes.md) |  | fixed |

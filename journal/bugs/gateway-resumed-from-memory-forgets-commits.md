@@ -6,7 +6,7 @@
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit`
-- **Known issue:** With fewer than three workers, or beside a single gateway with four, or with three of which two share another rack or machine, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed, if all others that saw them are lost or cut off too. Boot a restored machine afresh.
+- **Known issue:** With fewer than three workers, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed. Boot a restored machine afresh.
 
 **How it showed.** A and B confirm a change while C is cut off. A dies, B is back at its snapshot, and B and C answer without the change. The test gives B's forgotten answers in its place, since it cannot copy a process.
 
@@ -15,8 +15,8 @@
 **Fix.** [Witnesses mend it](gateway-resumed-from-memory-undid-commits.md) where there are three workers. None is possible among the gateways, given that any two sound ones must serve, also after a pause. In a second run B was merely paused from the snapshot on, and A died with nothing confirmed. B and C are the same in every bit in both runs, and in the second they must serve, since they are a sound majority.
 A jump of the clock does not tell the runs apart, as a pause makes one too. Only a sign from the hypervisor could, and not every one gives it.
 
-With one or two workers, a witness that answers prevents the loss. The only gateway has the only copy, so its later changes go with it, but five workers, [or just three](only-gateway-answered-from-its-past-beside-three-workers.md), keep it from answering without them.
-[Otherwise no fix keeps the cluster serving after two ordinary failures, or a rack's](../losses-without-a-fix.md).
+With one or two workers, a witness that answers prevents the loss, and five gateways with one outlast one resume. The only gateway has the only copy, so its later changes go with it, but [three workers](only-gateway-answered-from-its-past-beside-three-workers.md) keep it from answering without them.
+[Otherwise no fix keeps the cluster serving after ordinary failures](../losses-without-a-fix.md#what-is-left).
 
 **What was tried.** [Quorums of four witnesses of five](../losses-without-a-fix.md#larger-quorums), against witnesses that are resumed with a gateway. They let one rack stop the catalog.
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
@@ -192,13 +191,17 @@ final class AbsentGatewayTest {
         String dead = cluster.node(3).self().id();
         cluster.stop(3);
         await("its death", () -> !cluster.node(0).membership().isAlive(dead));
-        assertThat(leaverWaitsFor(4)).contains("another gateway or witness to be back");
+        assertThat(leaverWaitsFor(4)).contains("another witness to be back");
         String needed = cluster.node(4).self().id();
         assertThatThrownBy(() -> cluster.node(0).membership().remove(needed))
                 .as("the end of a drain")
-                .hasMessageContaining("another gateway or witness to be back");
+                .hasMessageContaining("another witness to be back");
         cluster.heal();
+        cluster.put(2, "key", "newer");
+        assertThat(leaverWaitsFor(4)).as("beside all gateways").contains("another witness to be back");
+        cluster.start(3);
         await("leave to go", () -> leaverWaitsFor(4).isEmpty());
+        assertThat(leaverWaitsFor(4, 5)).contains("another witness to be back");
     }
 
     @Test
@@ -217,10 +220,14 @@ final class AbsentGatewayTest {
         await("its end", () -> !membership.verdict(id).reason().orElse("").contains("catalog"));
     }
 
-    private Optional<String> leaverWaitsFor(int leaver) {
+    private Optional<String> leaverWaitsFor(int... leavers) {
         cluster.get(0, "key");
         Membership membership = cluster.node(0).membership();
-        return membership.catalogWaitsFor(List.of(cluster.node(leaver).self()), membership::isAlive);
+        return membership.catalogWaitsFor(
+                IntStream.of(leavers)
+                        .mapToObj(leaver -> cluster.node(leaver).self())
+                        .toList(),
+                membership::isAlive);
     }
 
     @Test
@@ -232,31 +239,6 @@ final class AbsentGatewayTest {
         cluster.launch(6, 7);
         cluster.put(0, "key", "new");
         assertThat(cluster.get(6, "key")).contains("new");
-    }
-
-    @Test
-    @KnownBug(value = "restarted-gateways-wait-for-workers", failsWith = "the restarted gateways")
-    void allGatewaysNeedNoWitness() {
-        start(3);
-        cluster.stop(3, 4, 5);
-        cluster.put(0, "key", "new");
-        cluster.stop(0, 1, 2);
-        cluster.launch(0, 1, 2);
-        await("the restarted gateways", () -> cluster.nodeIfStarted(0).isPresent());
-        IntStream.of(1, 2).forEach(cluster::node);
-        assertThat(cluster.get(0, "key")).contains("new");
-    }
-
-    @Test
-    void gatewaysThatRestartInTurnNeedNoWitness() {
-        start(3);
-        cluster.stop(3, 4, 5);
-        cluster.put(0, "key", "new");
-        for (int gateway = 0; gateway < 3; gateway++) {
-            cluster.stop(gateway);
-            cluster.start(gateway);
-        }
-        assertThat(cluster.get(0, "key")).contains("new");
     }
 
     @ParameterizedTest
@@ -285,14 +267,15 @@ final class AbsentGatewayTest {
     @Test
     void aWitnessThatHasLostItsFileGetsANewSeat() throws IOException {
         start(1);
-        String before = panelAt(0).findPath("token").asText();
+        String before = cluster.panelAt(0).findPath("token").asText();
         cluster.stop(3);
         Files.delete(cluster.directory(3).resolve("cluster/witnessed"));
         cluster.start(3);
         awaitPanel(panel -> panel.get("seats").size() == 1, 0);
         await(
                 "another token",
-                () -> !List.of("", before).contains(panelAt(0).findPath("token").asText()));
+                () -> !List.of("", before)
+                        .contains(cluster.panelAt(0).findPath("token").asText()));
     }
 
     private String whyUnavailable(int gateway) {
@@ -304,14 +287,8 @@ final class AbsentGatewayTest {
     }
 
     private void awaitPanel(Predicate<JsonNode> condition, int... gateways) {
-        await("the panel", () -> IntStream.of(gateways).mapToObj(this::panelAt).allMatch(condition));
-    }
-
-    private JsonNode panelAt(int gateway) {
-        return cluster.catalog(gateway)
-                .latest()
-                .get("cluster/witnesses")
-                .map(entry -> Json.read(entry.json(), JsonNode.class))
-                .orElseGet(() -> Json.read("{\"seats\": [], \"core\": []}", JsonNode.class));
+        await(
+                "the panel",
+                () -> IntStream.of(gateways).mapToObj(cluster::panelAt).allMatch(condition));
     }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
@@ -178,16 +180,32 @@ final class RunningClusterTest {
     void allTheGatewaysAreNotAMajorityOfTheNodes() {
         Membership gateway = cluster.node(0).membership();
         String silent = cluster.node(6).self().id();
+        Snapshot before = cluster.catalog(0).snapshot();
         cluster.stop(3, 4, 5, 6);
-        assertThatThrownBy(() -> gateway.probeMajority(cluster.catalog(0).snapshot()))
+        assertThatThrownBy(() -> gateway.probeMajority(before))
                 .isInstanceOf(NoMajority.class)
                 .hasMessageContaining("3 of the cluster's 7");
-        assertThatThrownBy(() -> gateway.remove(silent)).isInstanceOf(NoMajority.class);
+        assertThatThrownBy(() -> gateway.remove(silent)).isInstanceOf(CatalogUnavailable.class);
 
-        cluster.start(3);
+        cluster.start(3, 4, 5);
         gateway.remove(silent);
         assertThat(gateway.members()).hasSize(NODES - 1);
-        cluster.start(4, 5, 6);
+        cluster.start(6);
+    }
+
+    /** Two workers make no jury, so this catalog answers without them. */
+    @Test
+    void aNodeIsRemovedOnlyOnceAMajorityOfTheNodesAnswers(@TempDir Path elsewhere) {
+        try (var small = new TestCluster(elsewhere, 1, 2)) {
+            Membership gateway = small.node(0).membership();
+            String silent = small.node(2).self().id();
+            small.stop(1, 2);
+            assertThatThrownBy(() -> gateway.remove(silent)).isInstanceOf(NoMajority.class);
+
+            small.start(1);
+            gateway.remove(silent);
+            assertThat(gateway.members()).hasSize(2);
+        }
     }
 
     @Test

@@ -3,11 +3,13 @@ package dev.weft.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Transaction;
@@ -242,6 +244,14 @@ public final class TestCluster implements AutoCloseable {
     Optional<String> get(int number, String key) {
         await("a read", () -> succeeds(() -> catalog(number).snapshot()));
         return catalog(number).snapshot(key).get(key, String.class);
+    }
+
+    JsonNode panelAt(int gateway) {
+        return catalog(gateway)
+                .latest()
+                .get("cluster/witnesses")
+                .map(entry -> Json.read(entry.json(), JsonNode.class))
+                .orElseGet(() -> Json.read("{\"seats\": [], \"core\": []}", JsonNode.class));
     }
 
     void wipe(int number) throws IOException {

@@ -41,7 +41,6 @@ final class Ballot {
                 quorum,
                 replica.address(),
                 this::isElectedBy,
-                Duration.ZERO,
                 replica.witnesses().threads());
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.Quorum.Word;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitGate {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final Duration WATCH_PERIOD = Duration.ofMillis(50);
     private static final Duration FLUSH_POLL_MIN = Duration.ofNanos(50_000);
 
     /** A commit that waits so long for witnesses that are silent is held up, and not merely slow. */
@@ -35,7 +37,7 @@ final class CommitGate {
     /** The witnesses that are being called, each with the moment from which it counts as silent. */
     private final Map<Seat, Deadline> calls = new HashMap<>();
 
-    private final Set<Seat> failing = new HashSet<>();
+    private final Map<Seat, Word> failing = new HashMap<>();
     private volatile long confirmed = -1;
 
     /** The entry that waits for more than a majority of the gateways, if one does. */
@@ -43,7 +45,7 @@ final class CommitGate {
 
     private boolean watched;
 
-    private record Pending(long index, Deadline graceEnds, Deadline heldUpFrom) {}
+    private record Pending(long index, Deadline heldUpFrom) {}
 
     /** @param onConfirmed is told, without any lock, how far Ratis may now commit */
     CommitGate(Replica replica, long term, LongConsumer onConfirmed) {
@@ -86,18 +88,15 @@ final class CommitGate {
     private void advance() {
         Quorum quorum = replica.quorum(term);
         heard.keySet().retainAll(quorum.seats());
-        failing.retainAll(quorum.seats());
-        confirmed = Math.max(confirmed, quorum.confirmable(term, replica.log(), synced, heard, silent()));
+        failing.keySet().retainAll(quorum.seats());
+        confirmed = Math.max(confirmed, quorum.confirmable(term, replica.log(), synced, heard, unable()));
         long reached = quorum.reachedByMajority(synced);
         if (reached <= confirmed) {
             pending = null;
         } else if (pending == null || pending.index <= confirmed) {
-            Duration grace = reachedByAll(quorum) >= Math.max(confirmed, 0) ? PanelCaller.GRACE : Duration.ZERO;
-            pending = new Pending(reached, Deadline.after(grace), Deadline.after(HELD_UP_AFTER));
+            pending = new Pending(reached, Deadline.after(HELD_UP_AFTER));
         }
-        if (!quorum.seats().isEmpty()
-                && reached > reachedByAll(quorum)
-                && (pending == null || pending.graceEnds.passed())) {
+        if (!quorum.seats().isEmpty()) {
             // An entry of an earlier term is committed only by one of this term that follows it.
             replica.log()
                     .entryAt(reached)
@@ -110,30 +109,21 @@ final class CommitGate {
         }
     }
 
-    private long reachedByAll(Quorum quorum) {
-        return quorum.voters().all().stream()
-                .mapToLong(gateway -> synced.getOrDefault(gateway, -1L))
-                .min()
-                .orElse(-1);
-    }
-
-    private Set<Seat> silent() {
-        Set<Seat> silent = new HashSet<>(failing);
+    private Map<Seat, Word> unable() {
+        Map<Seat, Word> unable = new HashMap<>(failing);
         calls.forEach((seat, patience) -> {
             if (patience.passed()) {
-                silent.add(seat);
+                unable.put(seat, Word.SILENT);
             }
         });
-        return silent;
+        return unable;
     }
 
     /** Looks again as time passes, for as long as entries keep waiting. */
     private void watch() {
         try {
-            for (Optional<Duration> pause = nextPause();
-                    pause.isPresent() && replica.leadsIn(term);
-                    pause = nextPause()) {
-                LockSupport.parkNanos(pause.get().toNanos());
+            while (staysWatched() && replica.leadsIn(term)) {
+                LockSupport.parkNanos(WATCH_PERIOD.toNanos());
                 update(() -> {});
             }
         } catch (ClusterException _) {
@@ -141,10 +131,9 @@ final class CommitGate {
         }
     }
 
-    private synchronized Optional<Duration> nextPause() {
+    private synchronized boolean staysWatched() {
         watched = pending != null;
-        return Optional.ofNullable(pending)
-                .map(waiting -> waiting.graceEnds.passed() ? PanelCaller.GRACE : waiting.graceEnds.remaining());
+        return watched;
     }
 
     private void callWitnesses(Quorum quorum, EntryId entry) {
@@ -162,7 +151,7 @@ final class CommitGate {
             Set<Address> behind =
                     Sets.filter(quorum.voters().all(), one -> synced.getOrDefault(one, -1L) < entry.index());
             Set<Seat> awaited = quorum.awaited(
-                    failing,
+                    failing.keySet(),
                     seat -> heard.getOrDefault(seat, Witnessed.NOTHING).vouchesUpTo(term, replica.log())
                             >= entry.index());
             if (!knowingMore.isEmpty()) {
@@ -178,7 +167,6 @@ final class CommitGate {
             Optional<Witnessed> answer = ask(seat, replaced, entry);
             answer.ifPresent(witnessed -> replica.heardAsLeader(term, witnessed));
             if (answer.isEmpty()) {
-                update(() -> failing.add(seat));
                 LockSupport.parkNanos(RETRY_PAUSE.toNanos());
             }
             update(() -> {
@@ -204,7 +192,8 @@ final class CommitGate {
             return replica.leadsIn(term)
                     ? Optional.of(replica.witnesses().record(seat, replaced, entry))
                     : Optional.empty();
-        } catch (ClusterException _) {
+        } catch (ClusterException e) {
+            update(() -> failing.put(seat, PanelCaller.wordOf(e)));
             return Optional.empty();
         }
     }

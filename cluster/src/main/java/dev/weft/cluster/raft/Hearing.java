@@ -18,7 +18,7 @@ final class Hearing {
         NONE,
         /** See {@link VoterGate#isUnvouched}. */
         BRIEF,
-        /** After a {@link ColdStart} half of the workers must speak, which includes one of any majority that has seen more. */
+        /** After a {@link ColdStart} for which no binding panel vouches, half of the workers must speak. That includes one of any majority. */
         FULL
     }
 

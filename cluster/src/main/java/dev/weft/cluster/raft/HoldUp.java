@@ -31,8 +31,9 @@ final class HoldUp {
     private long beganNanos;
 
     void bySilenceOf(Collection<Seat> witnesses, Collection<Address> absent) {
-        note("the gateway at %s is absent, and so are the workers at %s, which witness the commits meanwhile"
-                .formatted(names(absent.stream()), names(witnesses.stream().map(Seat::address))));
+        String gateways = absent.isEmpty() ? "" : ", and the gateway at %s is absent".formatted(names(absent.stream()));
+        note("the workers at %s, which witness the commits, are absent or have lost their disks%s"
+                .formatted(names(witnesses.stream().map(Seat::address)), gateways));
     }
 
     synchronized void bySilenceOfJurors(Collection<Jury.Juror> jurors, Collection<Jury.Juror> unable) {

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The workers whom the only gateway hears before it answers, so that it cannot answer from a past to which it was resumed or
- * put back. They are five, so that any two may fail, or all of three, so that any one may. Among four there is none, since
- * any two must do. See journal/losses-without-a-fix.md.
+ * put back. They are five, so that any two may fail, or three where there are fewer workers. See
+ * journal/losses-without-a-fix.md.
  *
  * @param outgoing the seats before a change, which count too until they have heard of it
  */
@@ -75,19 +75,20 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
         }
         Predicate<Member> isSeated = one -> seats.contains(Juror.of(one));
         List<Member> well = alive.stream().filter(isWell.or(Member::gateway)).toList();
-        Set<Juror> wanted = Stream.of(
+        List<Juror> ranked = Stream.of(
                         Panel.choose(well, isSeated),
                         well,
                         alive.stream().filter(isSeated).toList(),
                         alive,
+                        members.stream().filter(isSeated).toList(),
                         members)
                 .flatMap(List::stream)
                 .filter(Panel::maySit)
                 .map(Juror::of)
                 .distinct()
-                .limit(SEATS)
-                .collect(toUnmodifiableSet());
-        Jury changed = new Jury(wanted.size() == SEATS ? wanted : smallAmong(members), seats);
+                .toList();
+        int size = ranked.size() >= SEATS ? SEATS : ranked.size() >= SEATS_MIN ? SEATS_MIN : 0;
+        Jury changed = new Jury(Set.copyOf(ranked.subList(0, size)), seats);
         Map<Juror, Boolean> expected = changed.all().stream()
                 .filter(juror -> alive.stream()
                         .anyMatch(one ->
@@ -96,14 +97,5 @@ record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                         juror -> juror,
                         juror -> alive.stream().anyMatch(one -> one.id().equals(juror.id))));
         return !changed.seats.equals(seats) && changed.isSatisfiedBy(expected) ? changed : this;
-    }
-
-    /** All of three workers, unless two share a rack or a machine that the gateway is not in, whose loss would stop it. */
-    private static Set<Juror> smallAmong(List<Member> members) {
-        List<Member> workers = members.stream().filter(Panel::maySit).toList();
-        List<Member> gateways = members.stream().filter(Member::gateway).toList();
-        boolean fits = workers.size() == SEATS_MIN
-                && Panel.gatewaysLostWithMostOf(workers, gateways).allMatch(lost -> lost > 0);
-        return fits ? workers.stream().map(Juror::of).collect(toUnmodifiableSet()) : Set.of();
     }
 }

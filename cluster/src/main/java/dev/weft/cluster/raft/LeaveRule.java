@@ -30,7 +30,10 @@ record LeaveRule(Quorum quorum, Jury jury) {
         boolean counts = votes || quorum.seats().stream().anyMatch(seat -> leavers.contains(seat.address()));
         var words = Maps.asMap(quorum.seats(), seat -> staying.contains(seat.address()) ? Word.AGREES : Word.SILENT);
         return counts && !quorum.isMet(gateways, words)
-                ? Optional.of("another gateway or witness to be back")
+                ? Optional.of(
+                        quorum.panels().stream().anyMatch(Panel::binds)
+                                ? "another witness to be back"
+                                : "another gateway or witness to be back")
                 : Optional.empty();
     }
 }

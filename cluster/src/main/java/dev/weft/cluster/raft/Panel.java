@@ -14,15 +14,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The workers that witness the catalog's commits while a gateway is absent. The leader names them in the log.
+ * The workers that witness the commits of several gateways. The leader names them in the log.
  *
- * <p>A panel of three or five <i>binds</i>: without a majority of it, only all the gateways together may go on. A panel of
- * one cannot bind, or that worker's failure would stop the catalog. Its witness may object, but its silence holds up no
- * majority that includes the {@code core}. See journal/witnesses.md.
+ * <p>A panel of three or five <i>binds</i>: nothing goes on without a majority of it. A panel of one cannot bind, or that
+ * worker's failure would stop the catalog. Its witness may object unless all gateways agree. Its silence holds up no
+ * majority that includes the {@code core}, except that of five gateways it then takes four. See journal/witnesses.md.
  *
  * @param term of the leader that named it
  * @param core under a panel of one, the gateways that are left once a bare majority is. Otherwise it is empty
@@ -33,6 +32,7 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
 
     private static final int SEATS_MAX = 5;
     private static final int SEATS_TO_BIND = 3;
+    private static final int GATEWAYS_FOR_SIX_VOTES = 5;
 
     /** @param token names the witness's memory. A worker that has lost its file draws another, and so has no seat */
     record Seat(String id, Address address, long token) implements Peer {}
@@ -50,17 +50,15 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
      * seat keep it. Three seats are taken where five would let one rack or machine stop the catalog.
      */
     static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated) {
-        return choose(members, isSeated, false);
+        return choose(members, isSeated, 0);
     }
 
-    /** @param toBeFilledUp whether two workers are both chosen, since a third seat will be {@linkplain #fillUp added} */
-    static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated, boolean toBeFilledUp) {
+    /** @param seatsMin if that is three, two workers are both chosen, since a third seat will be {@linkplain #fillUp added} */
+    static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated, int seatsMin) {
         List<Member> gateways = members.stream().filter(Member::gateway).toList();
         List<Member> left = new ArrayList<>(members);
         left.removeIf(member -> !maySit(member));
-        int size = toBeFilledUp && left.size() < SEATS_TO_BIND
-                ? left.size()
-                : Math.min(SEATS_MAX, left.size() - (left.size() + 1) % 2);
+        int size = left.size() < seatsMin ? left.size() : Math.min(SEATS_MAX, left.size() - (left.size() + 1) % 2);
         List<Member> chosen = new ArrayList<>();
         while (chosen.size() < size) {
             Member next = left.stream()
@@ -77,43 +75,40 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
         return exposure(fewer, gateways) < exposure(chosen, gateways) ? fewer : chosen;
     }
 
-    /** How many racks and machines have most of these seats and a minority of the gateways, so that their loss would stop the rest. */
+    /** How many racks and machines have most of these seats and no majority of the gateways, so that their loss would stop the rest. */
     private static long exposure(List<Member> seated, List<Member> gateways) {
-        return gatewaysLostWithMostOf(seated, gateways)
-                .filter(lost -> lost > 0 && lost <= gateways.size() / 2)
+        return Stream.<Function<Member, String>>of(Member::rack, Member::machine)
+                .flatMap(place -> seated.stream()
+                        .map(place)
+                        .distinct()
+                        .filter(name -> hasMostIn(name, place, seated) && !hasMostIn(name, place, gateways)))
                 .count();
     }
 
-    /** For each rack and each machine that has most of these seats, how many of the gateways it has. */
-    static LongStream gatewaysLostWithMostOf(List<Member> seated, List<Member> gateways) {
-        return Stream.<Function<Member, String>>of(Member::rack, Member::machine)
-                .flatMapToLong(place -> seated.stream()
-                        .map(place)
-                        .distinct()
-                        .filter(name ->
-                                seated.stream().map(place).filter(name::equals).count() > seated.size() / 2)
-                        .mapToLong(name -> gateways.stream()
-                                .map(place)
-                                .filter(name::equals)
-                                .count()));
+    private static boolean hasMostIn(String name, Function<Member, String> place, List<Member> members) {
+        return members.stream().map(place).filter(name::equals).count() > members.size() / 2;
     }
 
     static boolean maySit(Member member) {
         return !member.gateway() && member.state() == Member.State.ACTIVE;
     }
 
-    /** Only drains may end a binding panel. Deaths could otherwise let two majorities share nobody who remembers. */
-    boolean staysBindingAmong(Collection<Member> members) {
-        return binds() && members.stream().filter(Panel::maySit).count() >= SEATS_TO_BIND;
+    /** Only drains may end a binding panel, or a sixth vote. Deaths could otherwise let two majorities share nobody who remembers. */
+    int seatsMinAmong(Collection<Member> members, Voters voters) {
+        long workers = members.stream().filter(Panel::maySit).count();
+        if (binds() && workers >= SEATS_TO_BIND) {
+            return SEATS_TO_BIND;
+        }
+        return workers > 0 && !seats.isEmpty() && voters.current().size() >= GATEWAYS_FOR_SIX_VOTES ? 1 : 0;
     }
 
-    /** Adds as many of this panel's other seats as a binding one needs. */
-    Set<Seat> fillUp(Set<Seat> living) {
+    /** Adds as many of this panel's other seats as are needed. */
+    Set<Seat> fillUp(Set<Seat> living, int seatsMin) {
         Stream<Seat> others = seats.stream()
                 .filter(seat -> living.stream().noneMatch(one -> one.id.equals(seat.id)))
                 .sorted(comparing((Seat seat) -> living.stream().anyMatch(one -> one.address.equals(seat.address)))
                         .thenComparing(Seat::id))
-                .limit(Math.max(0, SEATS_TO_BIND - living.size()));
+                .limit(Math.max(0, seatsMin - living.size()));
         return Stream.concat(living.stream(), others).collect(toUnmodifiableSet());
     }
 
@@ -138,6 +133,11 @@ record Panel(long term, Set<Seat> seats, Set<Address> core) {
 
     boolean binds() {
         return seats.size() >= SEATS_TO_BIND;
+    }
+
+    /** Two sets of four among five gateways and a witness share two, so one of those may have forgotten. */
+    boolean isSixthVoteBeside(Voters voters) {
+        return seats.size() == 1 && voters.current().size() >= GATEWAYS_FOR_SIX_VOTES;
     }
 
     boolean hasMajority(Predicate<Seat> counts) {

@@ -5,12 +5,14 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Incarnations.Incarnation;
 import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.Quorum.Word;
 import dev.weft.cluster.raft.WitnessSeat.Answer;
 import dev.weft.cluster.raft.WitnessSeat.CatchingUp;
 import dev.weft.cluster.raft.WitnessSeat.Enrolment;
 import dev.weft.cluster.raft.WitnessSeat.Promise;
 import dev.weft.cluster.raft.WitnessSeat.Showing;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.util.Collection;
@@ -21,9 +23,6 @@ import java.util.function.Function;
 
 /** A gateway's calls to the {@link WitnessSeat} of workers. Each throws a {@link ClusterException} if it gets no answer. */
 final class PanelCaller {
-    /** How long to wait for the slowest gateway, once a majority has answered, before the witnesses are asked. */
-    static final Duration GRACE = Duration.ofMillis(10);
-
     /** After so long a witness counts as silent. A later answer still counts. */
     static final Duration PATIENCE = Duration.ofMillis(500);
 
@@ -87,7 +86,7 @@ final class PanelCaller {
     }
 
     private Answer promise(Seat seat, Promise promise) {
-        Peer witness = whereabouts.locate(seat);
+        Peer witness = placeOf(seat);
         WitnessSeat.Promised promised =
                 limit.call(witness.address(), () -> rpc.call(witness, WitnessSeat.PROMISE, promise, TIMEOUT));
         if (!promised.known().isEmpty()) {
@@ -96,11 +95,17 @@ final class PanelCaller {
         return promised.answer();
     }
 
+    /** What the failure of a call says. */
+    static Word wordOf(ClusterException failure) {
+        return RemoteFailure.of(failure).is(WitnessSeat.Vacant.class) ? Word.VACANT : Word.SILENT;
+    }
+
+    /** The token tells the witness from a node that has taken its place, whose answer is needed too. */
+    private Peer placeOf(Seat seat) {
+        return Peer.at(whereabouts.locate(seat).address());
+    }
+
     Witnessed record(Seat seat, EntryId replaced, EntryId entry) {
-        return rpc.call(
-                whereabouts.locate(seat),
-                WitnessSeat.RECORD,
-                new Showing(seat.token(), replaced, entry),
-                RECORD_TIMEOUT);
+        return rpc.call(placeOf(seat), WitnessSeat.RECORD, new Showing(seat.token(), replaced, entry), RECORD_TIMEOUT);
     }
 }

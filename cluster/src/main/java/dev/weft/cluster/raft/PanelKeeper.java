@@ -9,6 +9,7 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.WitnessSeat.Enrolment;
@@ -103,13 +104,8 @@ final class PanelKeeper {
         Panel current = quorum.panels().getFirst();
         Set<String> seated = current.seats().stream().map(Seat::id).collect(toUnmodifiableSet());
         long now = System.nanoTime() / 1_000_000;
-        boolean staysBinding = current.staysBindingAmong(Member.allIn(catalog.latest()));
-        List<Member> chosen = Panel.choose(
-                alive.get().stream()
-                        .filter(member -> !unwell.isBanned(member.id(), now))
-                        .toList(),
-                member -> seated.contains(member.id()),
-                staysBinding);
+        int seatsMin = current.seatsMinAmong(Member.allIn(catalog.latest()), quorum.voters());
+        List<Member> chosen = choose(member -> seated.contains(member.id()), seatsMin, now);
         if (checkDue.passed() || !enrolled.keySet().equals(Set.copyOf(chosen))) {
             checkDue = Deadline.after(RETRY_PAUSE);
             enrolled = replica.witnesses().enrol(chosen);
@@ -129,7 +125,7 @@ final class PanelKeeper {
                         one.getKey().address(),
                         one.getValue().token()))
                 .collect(toUnmodifiableSet());
-        Panel wanted = Panel.of(term, staysBinding ? current.fillUp(seats) : seats, quorum.voters(), present);
+        Panel wanted = Panel.of(term, current.fillUp(seats, seatsMin), quorum.voters(), present);
         if (!wanted.isSameAs(current) && quorum.voters().isMajority(present)) {
             // A panel counts once it is in the log, and one that can never commit would keep a restart from the
             // witnesses.
@@ -138,10 +134,24 @@ final class PanelKeeper {
             leadership.reign().submit(naming.requestId(), naming.encode(), Deadline.after(SUBMIT_WAIT));
             if (!wanted.seats().equals(current.seats())) {
                 log.info(
-                        "While a gateway is absent, the catalog's witnesses are %s",
+                        "The catalog's witnesses are %s",
                         chosen.stream().map(Member::address).toList());
             }
         }
+    }
+
+    /** Every commit waits for the panel, so workers that are sick or about to stop sit only where it would otherwise shrink. */
+    private List<Member> choose(Predicate<Member> isSeated, int seatsMin, long now) {
+        Snapshot latest = catalog.latest();
+        List<Member> answering = alive.get().stream()
+                .filter(member -> !unwell.isBanned(member.id(), now))
+                .toList();
+        List<Member> fit = answering.stream()
+                .filter(one -> one.gateway() || (isWell.test(one) && !Absence.isAnnounced(latest, one.id())))
+                .toList();
+        List<Member> ofAll = Panel.choose(answering, isSeated, seatsMin);
+        List<Member> ofFit = Panel.choose(fit, isSeated, seatsMin);
+        return ofFit.size() < ofAll.size() ? ofAll : ofFit;
     }
 
     /**

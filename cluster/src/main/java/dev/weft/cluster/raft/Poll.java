@@ -19,28 +19,25 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers a {@link Quorum} for one election or read. The witnesses are asked only if a majority of the gateways is not enough. */
+/** Gathers a {@link Quorum} for one election or read. The witnesses are asked at the latest once a majority of the gateways agrees. */
 final class Poll {
     private final Quorum quorum;
     private final Predicate<Seat> agrees;
-    private final Duration grace;
+
     private final Executor threads;
     private final Set<Address> answered = new HashSet<>();
     private final Set<Address> supporting = new HashSet<>();
     private final Set<Address> counted = new HashSet<>();
     private final Map<Seat, Word> words = new HashMap<>();
     private int awaitedWitnesses;
-    private @Nullable Deadline graceEnds;
+
     private @Nullable Deadline patienceEnds;
 
-    /**
-     * @param agrees calls a witness
-     * @param grace how long to wait for the other gateways, once there is a majority
-     */
-    Poll(Quorum quorum, Address self, Predicate<Seat> agrees, Duration grace, Executor threads) {
+    /** @param agrees calls a witness */
+    Poll(Quorum quorum, Address self, Predicate<Seat> agrees, Executor threads) {
         this.quorum = quorum;
         this.agrees = agrees;
-        this.grace = grace;
+
         this.threads = threads;
         answered.add(self);
         supporting.add(self);
@@ -66,14 +63,11 @@ final class Poll {
     synchronized boolean await(Deadline deadline) throws InterruptedException {
         while (!quorum.isMet(counted, words)) {
             boolean allAnswered = answered.containsAll(quorum.voters().all());
-            if (graceEnds == null && quorum.voters().isMajority(supporting)) {
-                graceEnds = Deadline.after(grace);
-            }
-            if (graceEnds != null && patienceEnds == null && (allAnswered || graceEnds.passed())) {
+            if (patienceEnds == null && quorum.voters().isMajority(supporting)) {
                 askWitnesses();
             }
             boolean wordsAreDue = words.size() < quorum.seats().size();
-            Deadline nextStep = patienceEnds == null ? graceEnds : wordsAreDue ? patienceEnds : null;
+            Deadline nextStep = wordsAreDue ? patienceEnds : null;
             if (wordsAreDue && patienceEnds != null && patienceEnds.passed()) {
                 quorum.seats().forEach(seat -> words.putIfAbsent(seat, Word.SILENT));
             } else if (deadline.passed() || (allAnswered && awaitedWitnesses == 0)) {
@@ -86,7 +80,7 @@ final class Poll {
         return true;
     }
 
-    private void askWitnesses() {
+    synchronized void askWitnesses() {
         patienceEnds = Deadline.after(PanelCaller.PATIENCE);
         for (Seat seat : quorum.seats()) {
             awaitedWitnesses++;
@@ -97,8 +91,8 @@ final class Poll {
     private Word ask(Seat seat) {
         try {
             return agrees.test(seat) ? Word.AGREES : Word.OBJECTS;
-        } catch (ClusterException _) {
-            return Word.SILENT;
+        } catch (ClusterException e) {
+            return PanelCaller.wordOf(e);
         }
     }
 
@@ -108,10 +102,16 @@ final class Poll {
         notifyAll();
     }
 
+    synchronized boolean isWitnessed() {
+        return quorum.isWitnessed(words);
+    }
+
     /** After a poll that failed: the witnesses that were asked in vain and are needed, if there are any. */
     synchronized Optional<Set<Seat>> silentWitnesses() {
         Set<Seat> silent = quorum.awaited(
-                Maps.filterValues(words, Word.SILENT::equals).keySet(), seat -> words.get(seat) == Word.AGREES);
+                Maps.filterValues(words, word -> word == Word.SILENT || word == Word.VACANT)
+                        .keySet(),
+                seat -> words.get(seat) == Word.AGREES);
         return silent.isEmpty() ? Optional.empty() : Optional.of(silent);
     }
 

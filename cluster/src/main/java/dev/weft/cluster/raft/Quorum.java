@@ -4,6 +4,7 @@ import static java.util.Comparator.reverseOrder;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.util.HashMap;
@@ -15,9 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Who must agree to a commit, an election or a read, as pure functions: all the gateways, or a majority of them and a
- * majority of the {@link Panel}. Two majorities of gateways may share just the one that has forgotten. Two of these quorums
- * share a majority of the gateways, or a witness.
+ * Who must agree to a commit, an election or a read, as pure functions: a majority of the gateways and a majority of the
+ * {@link Panel}. Any of the gateways may have forgotten, but two such quorums share a witness.
  *
  * @param panels the last that is known to be committed, and all later ones in the log. Each must be satisfied, as both
  *     sets of voters must be while those change
@@ -27,7 +27,9 @@ record Quorum(Voters voters, List<Panel> panels) {
     enum Word {
         AGREES,
         OBJECTS,
-        SILENT
+        SILENT,
+        /** The node at its place has lost, or never had, what it witnessed. */
+        VACANT
     }
 
     Set<Seat> seats() {
@@ -36,9 +38,13 @@ record Quorum(Voters voters, List<Panel> panels) {
 
     /** @param gateways those that agree */
     boolean isMet(Set<Address> gateways, Map<Seat, Word> words) {
-        return voters.isMajority(gateways)
-                && (gateways.containsAll(voters.all())
-                        || panels.stream().allMatch(panel -> allows(panel, gateways, words)));
+        return voters.isMajority(gateways) && panels.stream().allMatch(panel -> allows(panel, gateways, words));
+    }
+
+    /** Whether the witnesses' agreement shows that nothing confirmed is missing, whatever the gateways have forgotten. */
+    boolean isWitnessed(Map<Seat, Word> words) {
+        return panels.stream()
+                .allMatch(panel -> panel.binds() && panel.hasMajority(seat -> words.get(seat) == Word.AGREES));
     }
 
     /** Those of the silent witnesses whose panels lack a majority. */
@@ -50,11 +56,23 @@ record Quorum(Voters voters, List<Panel> panels) {
                 .collect(toSet());
     }
 
-    private static boolean allows(Panel panel, Set<Address> gateways, Map<Seat, Word> words) {
-        return panel.hasMajority(seat -> words.get(seat) == Word.AGREES)
-                || (!panel.binds()
-                        && gateways.containsAll(panel.core())
-                        && panel.seats().stream().allMatch(seat -> words.get(seat) == Word.SILENT));
+    private boolean allows(Panel panel, Set<Address> gateways, Map<Seat, Word> words) {
+        if (panel.hasMajority(seat -> words.get(seat) == Word.AGREES)) {
+            return true;
+        }
+        boolean allGateways = gateways.containsAll(voters.all());
+        if (panel.binds()) {
+            // Everyone who can remember anything has been heard, so to wait would be to stop for good.
+            return allGateways && allSay(panel, words, Word.AGREES, Word.VACANT);
+        }
+        boolean enough = !panel.isSixthVoteBeside(voters)
+                || Sets.difference(voters.current(), gateways).size() <= 1;
+        return allGateways
+                || (enough && gateways.containsAll(panel.core()) && allSay(panel, words, Word.SILENT, Word.VACANT));
+    }
+
+    private static boolean allSay(Panel panel, Map<Seat, Word> words, Word one, Word other) {
+        return panel.seats().stream().map(words::get).allMatch(word -> word == one || word == other);
     }
 
     /**
@@ -109,12 +127,12 @@ record Quorum(Voters voters, List<Panel> panels) {
      * The highest index that the leader of a term may confirm, or -1.
      *
      * @param heard the latest answer of each witness
-     * @param silent the witnesses that have stopped answering
+     * @param unable the witnesses that are silent or vacant
      */
-    long confirmable(long term, History log, Map<Address, Long> synced, Map<Seat, Witnessed> heard, Set<Seat> silent) {
+    long confirmable(
+            long term, History log, Map<Address, Long> synced, Map<Seat, Witnessed> heard, Map<Seat, Word> unable) {
         Map<Seat, Long> vouched = new HashMap<>();
-        Map<Seat, Word> otherwise = new HashMap<>();
-        silent.forEach(seat -> otherwise.put(seat, Word.SILENT));
+        Map<Seat, Word> otherwise = new HashMap<>(unable);
         heard.forEach((seat, witnessed) -> {
             vouched.put(seat, witnessed.vouchesUpTo(term, log));
             if (!witnessed.upholds(term, log)) {

@@ -305,7 +305,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         });
     }
 
-    /** On the leader, keeps workers ready to witness the commits while a gateway is absent. */
+    /** On the leader, keeps workers ready to witness the commits. */
     public Registration keepWitnesses(Supplier<List<Member>> alive, Predicate<Member> isWell) {
         return BackgroundLoop.start(
                 "catalog-panel",

@@ -5,7 +5,6 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,14 +46,15 @@ final class ReadIndex {
         Lead run() throws InterruptedException {
             Quorum quorum = replica.quorum(term);
             Executor threads = replica.witnesses().threads();
-            Duration grace = replica.absentFollowers().isEmpty() ? PanelCaller.GRACE : Duration.ZERO;
-            Poll poll = new Poll(quorum, replica.address(), this::isUpheldBy, grace, threads);
+
+            Poll poll = new Poll(quorum, replica.address(), this::isUpheldBy, threads);
             BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
             for (Address other : quorum.voters().all()) {
                 if (!other.equals(replica.address())) {
                     threads.execute(() -> ask(other, poll));
                 }
             }
+            poll.askWitnesses();
             if (!poll.await(Deadline.after(Leadership.TIMEOUT))) {
                 poll.silentWitnesses().ifPresent(silent -> replica.holdUp().bySilenceOf(silent, poll.absentGateways()));
                 throw replica.failure("No majority confirms that this gateway leads");
@@ -65,7 +65,10 @@ final class ReadIndex {
             if (index.get() <= replica.log().commitIndex()) {
                 replica.holdUp().quorumWasMet();
             }
-            return new Lead(new LogPosition(term, index.get()), Collections.max(needs));
+            Hearing.Need need = Collections.max(needs);
+            return new Lead(
+                    new LogPosition(term, index.get()),
+                    need == Hearing.Need.FULL && poll.isWitnessed() ? Hearing.Need.BRIEF : need);
         }
 
         private void ask(Address other, Poll poll) {

@@ -186,7 +186,7 @@ final class RejoinRule {
         List<Panel> panels = panelsToHear(self, answers);
         if (!panels.stream().allMatch(panel -> panel.hasMajority(current::contains))) {
             return new Wait(
-                    "a gateway is absent, and the workers at %s, which witness the commits meanwhile, are absent or have restarted"
+                    "a gateway is absent, and the workers at %s, which witness the commits, are absent or have restarted"
                             .formatted(HoldUp.names(panels.stream()
                                     .flatMap(panel -> panel.seats().stream())
                                     .filter(seat -> !current.contains(seat))

@@ -56,6 +56,12 @@ public final class WitnessSeat {
 
     record Showing(long token, EntryId replaced, EntryId entry) {}
 
+    static final class Vacant extends ClusterException {
+        Vacant() {
+            super("This node has lost what it had witnessed");
+        }
+    }
+
     private record Memory(long token, Witnessed witnessed) {}
 
     private final Path file;
@@ -132,7 +138,7 @@ public final class WitnessSeat {
         Memory known = saved;
         return (known == null ? load() : Optional.of(known))
                 .filter(memory -> memory.token == token)
-                .orElseThrow(() -> new ClusterException("This node has lost what it had witnessed"))
+                .orElseThrow(Vacant::new)
                 .witnessed;
     }
 

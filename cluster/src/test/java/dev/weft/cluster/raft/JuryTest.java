@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,20 +19,23 @@ final class JuryTest {
     private static final Jury FIRST = Jury.NONE.next(workers("abcde"), workers("abcde"), _ -> true);
 
     @Test
-    void fourWorkersMakeNone() {
-        assertThat(Jury.NONE.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(Jury.NONE);
+    void ofFourWorkersThreeSitAndTheFourthTakesADeadOnesSeat() {
+        Jury jury = Jury.NONE.next(workers("abcd"), workers("abcd"), _ -> true);
+        assertThat(jury.seats()).isEqualTo(answers("abc").keySet());
+        assertThat(jury.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(jury);
+        assertThat(jury.next(workers("abcd"), workers("acd"), _ -> true).seats())
+                .isEqualTo(answers("acd").keySet());
     }
 
-    /** The first rack and machine are the gateway's, and the others are the workers'. */
+    /** The first rack is the gateway's, and the others are the workers'. */
     @ParameterizedTest
-    @CsvSource({"1111,1234,3", "1123,1234,3", "1112,1112,3", "1234,1234,3", "1122,1234,0", "1222,1234,0", "1111,1223,0"
-    })
-    void threeWorkersMakeOneUnlessTwoWouldFailWithoutTheGateway(String racks, String machines, int seats) {
-        List<Member> members = IntStream.range(0, 4)
+    @CsvSource({"111,''", "1111,123", "1222,123", "12234,134", "12223,124"})
+    void fewWorkersSitInAsManyRacksAsThereAre(String racks, String seated) {
+        List<Member> members = IntStream.range(0, racks.length())
                 .mapToObj(node -> new Member(
-                        "n" + node,
+                        "" + node,
                         new Address("n" + node, 1),
-                        machines.substring(node, node + 1),
+                        "n" + node,
                         racks.substring(node, node + 1),
                         node == 0,
                         true,
@@ -40,9 +44,10 @@ final class JuryTest {
                         Member.State.ACTIVE))
                 .toList();
         Jury jury = Jury.NONE.next(members, members, _ -> true);
-        assertThat(jury.seats()).hasSize(seats);
+        assertThat(jury.seats().stream().map(Jury.Juror::id).sorted().collect(joining()))
+                .isEqualTo(seated);
         assertThat(jury.next(members, members.subList(0, 3), _ -> true))
-                .as("after a death")
+                .as("after deaths")
                 .isEqualTo(jury);
     }
 
@@ -82,10 +87,14 @@ final class JuryTest {
     }
 
     @Test
-    void aDrainEndsItOnceItHasBeenHeard() {
+    void drainsShrinkAndEndItOnceItHasBeenHeard() {
         Jury ending = FIRST.next(workers("abcd"), workers("abcd"), _ -> true);
         assertThat(ending.isSatisfiedBy(answers("ab"))).isFalse();
-        assertThat(ending.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(Jury.NONE);
+        Jury small = ending.next(workers("abcd"), workers("abcd"), _ -> true);
+        assertThat(small.all()).hasSize(3);
+        ending = small.next(workers("ab"), workers("ab"), _ -> true);
+        assertThat(ending.isSatisfiedBy(answers("a"))).isFalse();
+        assertThat(ending.next(workers("ab"), workers("ab"), _ -> true)).isEqualTo(Jury.NONE);
     }
 
     @Test

@@ -86,6 +86,7 @@ final class ResumedGatewayTest {
     private volatile Set<Address> paused = Set.of();
     private final FailingDisk workersDisk = new FailingDisk(Integer.MAX_VALUE);
     private volatile List<Member> living = List.of();
+    private volatile String sick = "";
     private Address leader;
     private Address second;
     private Address third;
@@ -122,6 +123,31 @@ final class ResumedGatewayTest {
         assertThat(awaitRead(second)).as("the confirmed change").isEqualTo("new");
     }
 
+    /** Only the witnesses have the entry that all three had confirmed after their snapshots. */
+    @Test
+    void allGatewaysThatAreResumedAnswerNothingFromTheirPast() {
+        start(3);
+        showToTheWitnesses(LogEntries.idOf(entryAfter(awaitHeartbeat())));
+        cutOff.add(new Address("w0", 1));
+        await(
+                "a gateway's reason",
+                () -> catalogs.keySet().stream()
+                        .map(this::read)
+                        .peek(answer -> assertThat(answer).isNotEqualTo("old"))
+                        .anyMatch(answer -> answer.contains("have witnessed a change that these gateways lack")));
+    }
+
+    @Test
+    void aSickWitnessHandsItsSeatToASpareWorker() {
+        start(4);
+        sick = panelAt(leader).seats().iterator().next().id();
+        await(
+                "another panel",
+                () -> panelAt(leader).seats().stream()
+                        .noneMatch(seat -> seat.id().equals(sick)));
+        assertThat(panelAt(leader).seats()).hasSize(3);
+    }
+
     /** A single seat would not bind, so the change would be confirmed without it, and lost. */
     @Test
     void threeWorkersStillBindOnceOneHasDied() {
@@ -135,6 +161,8 @@ final class ResumedGatewayTest {
         cutOff.add(new Address("w0", 1));
         assertThat(read(second)).isNotEqualTo("old");
         cutOff.remove(leader);
+        assertThat(read(second)).as("beside all gateways").isNotIn("old", "new");
+        cutOff.remove(new Address("w0", 1));
         assertThat(awaitRead(second)).isEqualTo("new");
     }
 
@@ -160,9 +188,10 @@ final class ResumedGatewayTest {
         assertThat(awaitRead(only)).isEqualTo("new");
     }
 
-    @Test
-    void theOnlyGatewayAnswersOnlyWhatTwoOfThreeWorkersRemember() throws IOException {
-        Address only = startAlone(3);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void theOnlyGatewayAnswersOnlyWhatTwoOfThreeJurorsRemember(int workers) throws IOException {
+        Address only = startAlone(workers);
         cutOff.add(new Address("w0", 1));
         put(only, "new");
         long revision = catalogs.get(only).latest().get("key").orElseThrow().revision();
@@ -294,7 +323,7 @@ final class ResumedGatewayTest {
         admitTheWorkers(only);
         parts.add(catalog.keepWitnesses(() -> living, _ -> true));
         parts.add(catalog::close);
-        await("the jury", () -> Jury.in(catalog.latest()).seats().size() == workerCount);
+        await("the jury", () -> Jury.in(catalog.latest()).all().size() == (workerCount == 4 ? 3 : workerCount));
         return only;
     }
 
@@ -500,16 +529,17 @@ final class ResumedGatewayTest {
             RaftCatalog catalog =
                     new RaftCatalog(directory, gateway, gateways, () -> "", Optional::empty, node, node, Runnable::run);
             catalogs.put(gateway, catalog);
-            parts.add(catalog.keepWitnesses(() -> living, _ -> true));
+            parts.add(catalog.keepWitnesses(() -> living, one -> !one.id().equals(sick)));
             parts.add(catalog::close);
         }
+
         gateways.forEach(gateway -> put(gateway, "old"));
         admitTheWorkers(gateways.getFirst());
         await(
                 "the panel",
                 () -> gateways.stream()
                         .map(this::panelAt)
-                        .allMatch(panel -> panel.seats().size() == workerCount
+                        .allMatch(panel -> panel.seats().size() == Math.min(workerCount, 3)
                                 && panel.core().isEmpty()));
         await("a leader", () -> {
             gateways.stream()

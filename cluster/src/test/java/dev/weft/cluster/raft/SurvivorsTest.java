@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each log is confirmed to its end. */
+/** Each log is confirmed to its end, unless a test says otherwise. */
 final class SurvivorsTest {
     private static final EntryId FIRST = entry(2, 10, 1);
 
@@ -28,6 +28,17 @@ final class SurvivorsTest {
     @Test
     void alsoIfOneIsLongerAndOfALaterTerm() {
         List<Survivors.Account> accounts = List.of(account("a", FIRST), account("b", entry(2, 10, 2), entry(3, 20, 3)));
+        assertThatThrownBy(() -> Survivors.of(accounts)).hasMessageContaining("has parted");
+    }
+
+    /** A lost leader may have confirmed the older of two tails, though neither holder was told. */
+    @Test
+    void aTailIsNotTrustedForItsLaterTerm() {
+        var older = new LogTail(List.of(FIRST, entry(2, 11, 2)));
+        var newer = new LogTail(List.of(FIRST, entry(3, 11, 3)));
+        List<Survivors.Account> accounts = List.of(
+                new Survivors.Account(new Address("a", 1), List.of(), List.of(), FIRST, older, true, false),
+                new Survivors.Account(new Address("b", 1), List.of(), List.of(), FIRST, newer, true, false));
         assertThatThrownBy(() -> Survivors.of(accounts)).hasMessageContaining("has parted");
     }
 

@@ -29,6 +29,7 @@ public final class StatusCommand implements Callable<Integer> {
             List.of("address", "machine", "rack", "role", "state", "cores", "memory", "stored", "free");
 
     private static final int MACHINES_IN_A_LARGE_CLUSTER = 16;
+    private static final int WITNESSES_THAT_BIND = 3;
 
     /** The state of all files together. */
     private record Copies(long missing, long lostFiles, Set<String> waits) {
@@ -83,11 +84,13 @@ public final class StatusCommand implements Callable<Integer> {
         Map<String, String> racksByMachine = new HashMap<>();
         int up = 0;
         int gateways = 0;
+        int witnesses = 0;
         long seats = 0;
         long keptBytes = 0;
         while (nodes.next()) {
             up += nodes.getBoolean("serving") ? 1 : 0;
             gateways += nodes.getBoolean("gateway") ? 1 : 0;
+            witnesses += nodes.getBoolean("witness") ? 1 : 0;
             seats = Math.max(seats, nodes.getLong("gateway_seats"));
             keptBytes += nodes.getLong("kept_bytes");
             rows.add(describe(nodes));
@@ -118,8 +121,23 @@ public final class StatusCommand implements Callable<Integer> {
         }
         copies.waits().forEach(wait -> out.println("Repair waits for " + wait + "."));
         troubles.forEach(out::println);
+        witnessNote(seats, witnesses).ifPresent(out::println);
         rackWarning(racksByMachine.values()).ifPresent(out::println);
         return up == rows.size() && copies.missing() == 0 && troubles.isEmpty();
+    }
+
+    /** Says so where the catalog rests on what docs/guarantees.md assumes of a cluster with few workers. */
+    static Optional<String> witnessNote(long gateways, int witnesses) {
+        if (witnesses >= WITNESSES_THAT_BIND) {
+            return Optional.empty();
+        }
+        String risk = gateways == 1
+                ? "a gateway that is put back to an old disk, or resumed from a snapshot,"
+                : gateways >= 5 && witnesses > 0
+                        ? "gateways that are put back to old disks, or resumed from snapshots, several at once"
+                        : "gateways that are put back to old disks together, or one that is resumed from a snapshot,";
+        return Optional.of("Note: fewer than three workers witness the catalog, so %s can lose changes unnoticed."
+                .formatted(risk));
     }
 
     /** @param racks the rack of each machine that stores files */
@@ -160,7 +178,11 @@ public final class StatusCommand implements Callable<Integer> {
                 node.getString("address"),
                 node.getString("machine"),
                 node.getString("rack"),
-                node.getBoolean("leader") ? "gateway, leader" : node.getBoolean("gateway") ? "gateway" : "worker",
+                node.getBoolean("leader")
+                        ? "gateway, leader"
+                        : node.getBoolean("gateway")
+                                ? "gateway"
+                                : node.getBoolean("witness") ? "worker, witness" : "worker",
                 node.getString("state").equals("active") ? state : state + ", " + node.getString("state"),
                 node.getLong("cores"),
                 new ByteSize(node.getLong("memory_bytes")).toString(),

@@ -165,7 +165,7 @@ public final class LocalNodes {
         return stopped.isEmpty() || gateways.stream().map(this::process).allMatch(NodeProcess::hasServed)
                 ? Optional.empty()
                 : Optional.of(
-                        "weft: still waiting. Gateways that were all stopped wait for each other and for half of the workers, which can tell an old disk. These are not running: "
+                        "weft: still waiting. Gateways that were all stopped wait for each other and for most of the workers that witness, which can tell an old disk. These are not running: "
                                 + stopped);
     }
 

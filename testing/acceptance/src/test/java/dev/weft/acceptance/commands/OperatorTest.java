@@ -39,7 +39,8 @@ final class OperatorTest {
                     .isEqualTo("Stopped 2 of 2 nodes.\n");
             assertThat(cluster.nodes()).noneMatch(node -> node.log().isEmpty() || node.isRunning());
             cluster.addNodes(1);
-            assertThat(cluster.weft("status").out()).contains("3 of 3 nodes are up", "gateway, leader");
+            assertThat(cluster.weft("status").out())
+                    .contains("3 of 3 nodes are up", "gateway, leader", "fewer than three workers witness the catalog");
 
             long gateway = cluster.node(0).pid();
             Path temporary = cluster.node(2).dir().resolve("jvm-temp");

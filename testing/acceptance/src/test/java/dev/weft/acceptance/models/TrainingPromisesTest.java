@@ -249,12 +249,16 @@ final class TrainingPromisesTest {
     void aMinorityCommitsNothingAndSaysWhy() {
         create(sql, "outvoted", "geometry = 'nodes = 2'");
         sql.run("TRAIN MODEL outvoted TO VERSION 5");
-        // The gateways have their quorum, but with one worker they are only half of the cluster.
-        cluster.nodes().subList(4, NODES).forEach(LocalNode::pause);
+        cluster.nodes().subList(6, NODES).forEach(LocalNode::pause);
         try {
+            awaitWitnesses(3);
+            // Two gateways and two witnesses of three are a quorum, but only half of the cluster.
+            int follower = indexOf(sql.value("SELECT max(address) FROM system.nodes WHERE gateway AND NOT leader"));
+            cluster.node(follower).pause();
+            cluster.node(5).pause();
             sql.run("TRAIN MODEL outvoted TO VERSION %d WITH (wait = false)".formatted(ITERATIONS));
             assertThat(awaitStall("outvoted", "not a majority")).containsEntry("committed_version", 5L);
-            cluster.nodes().subList(1, 3).forEach(LocalNode::pause);
+            cluster.node(3 - follower).pause();
             assertThat(awaitStall("outvoted", "gateways")).containsEntry("committed_version", 5L);
         } finally {
             heal();
@@ -360,5 +364,10 @@ final class TrainingPromisesTest {
         cluster.nodes().stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);
         cluster.startAll();
         cluster.awaitHealthy();
+        awaitWitnesses(5);
+    }
+
+    private static void awaitWitnesses(int count) {
+        Await.until("the witnesses", () -> sql.longValue("SELECT count_if(witness) FROM system.nodes") == count);
     }
 }

@@ -29,9 +29,9 @@ final class JurySimulationTest {
     }
 
     @Test
-    void norDoesItBesideThreeWorkersAndItServesWithoutAnyOneOrAnyOtherRack() {
+    void norDoesItBesideThreeOrFourWorkersAndItServesWithoutOneJurorButNotTwo() {
         assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).runAmongFew()))
-                .containsKeys("resumed under 3 seats", "resumed under 5 seats");
+                .containsKeys("resumed under 3 seats of 3", "resumed under 3 seats of 4", "resumed under 5 seats of 5");
     }
 
     @Test
@@ -94,12 +94,24 @@ final class JurySimulationTest {
             heal();
             serveWithout(List.of(anyOf(staying)));
             heal();
-            serveWithout(
-                    staying.stream().filter(worker -> worker.rack.equals("r1")).toList());
+            stopWithoutTwoOf(staying);
             passing.getFirst().drains = false;
             heal();
-            serveWithout(List.of(anyOf(staying), anyOf(staying)));
+            serveWithout(List.of(anyOf(workers.subList(0, 4))));
+            heal();
+            stopWithoutTwoOf(workers.stream()
+                    .filter(worker -> confirmed.jury().seats().contains(Juror.of(worker.member())))
+                    .toList());
             return events;
+        }
+
+        private void stopWithoutTwoOf(List<ModelJuror> seated) {
+            seated.subList(0, 2).forEach(worker -> worker.up = false);
+            int answers = events.get("answered");
+            IntStream.range(0, 20).forEach(_ -> tick());
+            assertThat(events).containsEntry("answered", answers);
+            seated.getFirst().restart();
+            awaitService();
         }
 
         private ModelJuror anyOf(List<ModelJuror> some) {
@@ -141,8 +153,12 @@ final class JurySimulationTest {
         private void resume() {
             if (!snapshot.isEmpty()) {
                 events.merge(
-                        "resumed under %d seats"
-                                .formatted(snapshot.getLast().jury().seats().size()),
+                        "resumed under %d seats of %d"
+                                .formatted(
+                                        snapshot.getLast().jury().seats().size(),
+                                        workers.stream()
+                                                .filter(worker -> !worker.drains)
+                                                .count()),
                         1,
                         Integer::sum);
                 history = new ArrayList<>(snapshot);

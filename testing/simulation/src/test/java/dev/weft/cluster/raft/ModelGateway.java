@@ -121,21 +121,32 @@ final class ModelGateway extends ModelNode {
                         .ifPresent(current -> onAnswer.accept(current, answer)));
     }
 
-    /** As {@link Poll}: asks the witnesses once there is a majority, and tells whether the quorum is met. */
+    /** As {@link Poll}: asks the witnesses for a read at once, and otherwise once there is a majority, and tells whether the quorum is met. */
     boolean poll(Round round, Quorum quorum, long promise, BiConsumer<Round, Answer> onAnswer) {
         if (quorum.isMet(round.counted, round.words)) {
             return true;
         }
-        if (round.witnessesAskedAt < 0 && world.voters.isMajority(round.supporting)) {
+        if (round.witnessesAskedAt < 0
+                && (round.purpose == Purpose.READ || world.voters.isMajority(round.supporting))) {
             round.witnessesAskedAt = memory.clock;
             for (Seat seat : inOrder(quorum.seats())) {
                 ModelWorker worker = world.worker(seat);
-                ask(round, worker, () -> worker.promise(seat, promise).map(said -> new Answer(seat, said)), onAnswer);
+                ask(
+                        round,
+                        worker,
+                        () -> worker.answerFor(seat, () -> worker.promise(seat, promise)),
+                        (current, said) -> said.ifPresentOrElse(
+                                witnessed -> onAnswer.accept(current, new Answer(seat, witnessed)),
+                                () -> current.words.put(seat, vacancy())));
             }
         } else if (round.witnessesAskedAt >= 0 && memory.clock - round.witnessesAskedAt > PATIENCE) {
             quorum.seats().forEach(seat -> round.words.putIfAbsent(seat, Word.SILENT));
         }
         return false;
+    }
+
+    Word vacancy() {
+        return plants(Plant.VACANT_SEATS_ARE_SILENT) ? Word.SILENT : Word.VACANT;
     }
 
     record Answer(Seat seat, Witnessed witnessed) {}

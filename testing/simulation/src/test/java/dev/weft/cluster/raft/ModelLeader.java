@@ -11,6 +11,7 @@ import dev.weft.cluster.raft.ModelMemory.Round;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.Quorum.Word;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Peer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +37,7 @@ final class ModelLeader {
         memory.round = Optional.empty();
         memory.calls.clear();
         memory.heard.clear();
-        memory.silent.clear();
+        memory.unable.clear();
         for (ModelGateway gateway : self.world.gateways) {
             memory.next.put(gateway.address, (long) memory.log.entries().size());
             memory.synced.put(gateway.address, -1L);
@@ -96,9 +97,12 @@ final class ModelLeader {
         List<ModelWorker> well = self.world.workers.stream()
                 .filter(worker -> worker.runs() && worker.side == self.side && !worker.diskFails)
                 .toList();
-        boolean staysBinding = panels.getFirst()
-                .staysBindingAmong(
-                        self.world.workers.stream().map(ModelWorker::member).toList());
+        int seatsMin = panels.getFirst()
+                .seatsMinAmong(
+                        self.world.workers.stream().map(ModelWorker::member).toList(), self.world.voters);
+        if (seatsMin == 1 && self.plants(Plant.SIXTH_VOTE_ENDS_WITH_ITS_WORKER)) {
+            seatsMin = 0;
+        }
         List<Member> chosen = Panel.choose(
                 Stream.concat(
                                 well.stream().map(ModelWorker::member),
@@ -106,13 +110,13 @@ final class ModelLeader {
                         .toList(),
                 member -> panels.getFirst().seats().stream()
                         .anyMatch(seat -> seat.id().equals(member.id())),
-                staysBinding);
+                seatsMin);
         Set<Seat> seats = well.stream()
                 .filter(worker -> chosen.contains(worker.member()))
                 .map(ModelWorker::seat)
                 .collect(toSet());
-        Panel wanted = Panel.of(
-                self.memory.term, staysBinding ? panels.getFirst().fillUp(seats) : seats, self.world.voters, present);
+        Panel wanted =
+                Panel.of(self.memory.term, panels.getFirst().fillUp(seats, seatsMin), self.world.voters, present);
         if (!wanted.isSameAs(panels.getFirst())) {
             self.world.note(
                     self,
@@ -122,9 +126,10 @@ final class ModelLeader {
         }
     }
 
-    /** Makes a call unless one to that node is under way, and gives up one that has taken too long. */
-    private <A> void call(ModelNode other, Supplier<Optional<A>> handler, Consumer<A> onAnswer, Runnable onSilence) {
-        Call earlier = self.memory.calls.get(other.address);
+    /** Makes a call unless one to that gateway or seat is under way, and gives up one that has taken too long. */
+    private <A> void call(
+            Peer peer, ModelNode other, Supplier<Optional<A>> handler, Consumer<A> onAnswer, Runnable onSilence) {
+        Call earlier = self.memory.calls.get(peer);
         if (earlier != null && self.memory.clock - earlier.sentAt() <= ModelGateway.PATIENCE) {
             return;
         }
@@ -132,9 +137,9 @@ final class ModelLeader {
             onSilence.run();
         }
         Call call = new Call(self.world.nextNumber(), self.memory.clock);
-        self.memory.calls.put(other.address, call);
+        self.memory.calls.put(peer, call);
         self.world.call(self, other, handler, answer -> {
-            if (self.memory.leads && self.memory.calls.remove(other.address, call)) {
+            if (self.memory.leads && self.memory.calls.remove(peer, call)) {
                 onAnswer.accept(answer);
             }
         });
@@ -153,6 +158,7 @@ final class ModelLeader {
         long term = memory.term;
         long commit = memory.commit;
         call(
+                Peer.at(follower.address),
                 follower,
                 () -> follower.append(term, previous, entries, commit),
                 receipt -> received(follower, receipt),
@@ -181,7 +187,7 @@ final class ModelLeader {
         ModelMemory memory = self.memory;
         Quorum quorum = self.quorum(Plant.MAJORITY_COMMITS);
         if (memory.commit < memory.log.last().index()) {
-            long index = quorum.confirmable(memory.term, memory.log, memory.synced, memory.heard, memory.silent);
+            long index = quorum.confirmable(memory.term, memory.log, memory.synced, memory.heard, memory.unable);
             if (memory.log.entryAt(index).orElse(EntryId.NONE).term() == memory.term) {
                 self.commitUpTo(index);
                 self.vouchIfAbreast(memory.term);
@@ -189,7 +195,7 @@ final class ModelLeader {
         }
         long reached = quorum.reachedByMajority(memory.synced);
         EntryId entry = memory.log.entryAt(reached).orElse(EntryId.NONE);
-        if (entry.term() != memory.term || memory.synced.values().stream().allMatch(index -> index >= reached)) {
+        if (entry.term() != memory.term) {
             return;
         }
         for (Seat seat : ModelGateway.inOrder(quorum.seats())) {
@@ -197,15 +203,18 @@ final class ModelLeader {
             if (known.vouchesUpTo(memory.term, memory.log) < reached) {
                 ModelWorker worker = self.world.worker(seat);
                 call(
+                        seat,
                         worker,
-                        () -> worker.record(seat, known.last(), entry),
-                        witnessed -> {
-                            if (goesOnAfter(witnessed.term(), witnessed.last())) {
-                                self.memory.heard.put(seat, witnessed);
-                                self.memory.silent.remove(seat);
+                        () -> worker.answerFor(seat, () -> worker.record(seat, known.last(), entry)),
+                        said -> {
+                            if (said.isEmpty()) {
+                                self.memory.unable.put(seat, self.vacancy());
+                            } else if (goesOnAfter(said.get().term(), said.get().last())) {
+                                self.memory.heard.put(seat, said.get());
+                                self.memory.unable.remove(seat);
                             }
                         },
-                        () -> memory.silent.add(seat));
+                        () -> memory.unable.put(seat, Word.SILENT));
             }
         }
     }

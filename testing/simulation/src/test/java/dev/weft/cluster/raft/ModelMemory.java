@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.Quorum.Word;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Peer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,8 +40,8 @@ final class ModelMemory {
     final Map<Address, Long> synced = new HashMap<>();
     final Map<Address, Long> answeredAt = new HashMap<>();
     final Map<Seat, Witnessed> heard = new HashMap<>();
-    final Set<Seat> silent = new HashSet<>();
-    final Map<Address, Call> calls = new HashMap<>();
+    final Map<Seat, Word> unable = new HashMap<>();
+    final Map<Peer, Call> calls = new HashMap<>();
 
     record Call(long number, long sentAt) {}
 
@@ -138,7 +139,7 @@ final class ModelMemory {
         copy.synced.putAll(synced);
         copy.answeredAt.putAll(answeredAt);
         copy.heard.putAll(heard);
-        copy.silent.addAll(silent);
+        copy.unable.putAll(unable);
         copy.calls.putAll(calls);
         return copy;
     }

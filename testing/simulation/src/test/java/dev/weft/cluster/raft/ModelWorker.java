@@ -4,6 +4,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A worker in the model, which does what {@link WitnessSeat} does. */
 final class ModelWorker extends ModelNode {
@@ -70,6 +71,13 @@ final class ModelWorker extends ModelNode {
         witnessed = Witnessed.NOTHING;
         onDisk = Witnessed.NOTHING;
         token += plant == Plant.EMPTY_WITNESS_KEEPS_ITS_SEAT ? 0 : 1;
+    }
+
+    /** The inner result is empty if the seat is vacant. */
+    Optional<Optional<Witnessed>> answerFor(Seat seat, Supplier<Optional<Witnessed>> handler) {
+        return seat.token() != token
+                ? Optional.of(Optional.empty())
+                : handler.get().map(Optional::of);
     }
 
     Optional<Witnessed> promise(Seat seat, long term) {

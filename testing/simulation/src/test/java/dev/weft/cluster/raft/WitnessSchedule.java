@@ -29,7 +29,11 @@ final class WitnessSchedule {
         /** Harmless while no gateway is resumed, and none is in such a schedule. */
         WITNESSES_ARE_PUT_BACK_TOO,
         RESUMED_WITHOUT_A_BINDING_PANEL,
-        MOST_GATEWAYS_FORGET
+        MOST_GATEWAYS_FORGET,
+        /** Harmless. There are several gateways and three workers or more, of which none drains and only the first loses its disk. */
+        MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL,
+        /** Harmless. There are five gateways and one or two workers, which do not drain, and one gateway forgets at a time. */
+        RESUMED_BESIDE_A_SIXTH_VOTE
     }
 
     private enum Fault {
@@ -61,12 +65,22 @@ final class WitnessSchedule {
     private final Map<ModelGateway, Lapse> lapses = new HashMap<>();
     private final List<Fault> faults = new ArrayList<>();
     private Optional<Hardship> hardship = Optional.empty();
+    private boolean mostHaveForgotten;
 
     private WitnessSchedule(long seed, Plant plant, Breach breach) {
         this.random = new Random(new SplittableRandom(seed).nextLong());
         this.breach = breach;
-        world = new ModelWorld(
-                random, plant, pick(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5)), pick(List.of(0, 1, 1, 2, 3, 3, 4, 4, 5, 7)));
+        world = switch (breach) {
+            case MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL ->
+                new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(3, 3, 4, 5, 7)));
+            case RESUMED_BESIDE_A_SIXTH_VOTE -> new ModelWorld(random, plant, 5, pick(List.of(1, 2)));
+            default ->
+                new ModelWorld(
+                        random,
+                        plant,
+                        pick(List.of(1, 3, 3, 3, 3, 3, 3, 5, 5)),
+                        pick(List.of(0, 1, 1, 2, 3, 3, 4, 4, 5, 7)));
+        };
         world.gateways.forEach(gateway -> snapshots.put(gateway, new ArrayList<>()));
         // Each schedule has much of some faults and none of others, which reaches further than a little of each.
         for (Fault fault : Fault.values()) {
@@ -75,6 +89,10 @@ final class WitnessSchedule {
             for (int weight = pick(needed ? List.of(1, 2, 4) : List.of(0, 0, 1, 4)); weight > 0; weight--) {
                 faults.add(fault);
             }
+        }
+        if (breach == Breach.MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL
+                || breach == Breach.RESUMED_BESIDE_A_SIXTH_VOTE) {
+            faults.removeIf(fault -> fault == Fault.DRAIN_WORKER);
         }
     }
 
@@ -145,11 +163,17 @@ final class WitnessSchedule {
     private void strikeInPhases() {
         List<ModelGateway> culprits = new ArrayList<>(world.gateways);
         Collections.shuffle(culprits, random);
-        culprits.subList(culprits.size() / 2, culprits.size()).clear();
+        int count = switch (breach) {
+            case MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL -> culprits.size() - random.nextInt(2);
+            case RESUMED_BESIDE_A_SIXTH_VOTE -> 1;
+            default -> culprits.size() / 2;
+        };
+        culprits.subList(count, culprits.size()).clear();
         double workersReached = pick(List.of(0.5, 0.7, 1.0));
         double forgetRate = pick(List.of(0.2, 0.6));
-        Fault lapse =
-                world.workers.size() < 3 ? Fault.OLD_DISK : pick(List.of(Fault.RESUME, Fault.RESUME, Fault.OLD_DISK));
+        Fault lapse = world.workers.size() < 3 && breach != Breach.RESUMED_BESIDE_A_SIXTH_VOTE
+                ? Fault.OLD_DISK
+                : pick(List.of(Fault.RESUME, Fault.RESUME, Fault.OLD_DISK));
         for (long end = world.now + FAULTY_TICKS; world.now < end; ) {
             List<ModelGateway> others = new ArrayList<>(world.gateways);
             others.removeIf(gateway -> culprits.contains(gateway) && random.nextInt(5) > 0);
@@ -197,6 +221,10 @@ final class WitnessSchedule {
         if (!world.workers.isEmpty()) {
             stop(pick(world.workers));
         }
+        if (lacksTheSixthVote()) {
+            demandAStop();
+            world.workers.forEach(worker -> worker.up = true);
+        }
         awaitService("after the loss of a minority of the gateways and a worker");
         if (world.workers.stream().anyMatch(worker -> worker.up && !worker.draining)) {
             ModelGateway restarted =
@@ -206,11 +234,36 @@ final class WitnessSchedule {
         }
     }
 
-    /** Two branches of a resumed leader may stop the catalog if the witnesses are split or one has lost its disk, or if two gateways forgot at once. */
+    private boolean lacksTheSixthVote() {
+        return !all(one -> !one.up
+                || one.panels().stream()
+                        .noneMatch(panel -> panel.isSixthVoteBeside(world.voters)
+                                && !panel.hasMajority(seat -> world.worker(seat).up)));
+    }
+
+    /** Messages that were under way may still confirm something. */
+    private void demandAStop() {
+        long settled = world.now + PHASE_TICKS_MAX;
+        world.runUntil(() -> world.now == settled);
+        int confirmed = world.confirmed.size();
+        int reads = world.events.get("read");
+        world.runUntil(() -> world.now == settled + 2 * PHASE_TICKS_MAX);
+        if (world.confirmed.size() > confirmed || world.events.get("read") > reads) {
+            throw new AssertionError("Three of six serve");
+        }
+        world.note(world.gateways.getFirst(), "stopped without four of six");
+    }
+
+    /** Two branches of a resumed leader may stop the catalog if the witnesses are split or one has lost its disk, or if two gateways forgot at once. So does a witnessed entry that all have forgotten. */
     private boolean mayStop() {
         boolean forked = !all(one -> all(other -> !one.memory.log.forksFrom(other.memory.log.lastEntry())));
         boolean witnessesRemember = all(one -> new Quorum(world.voters, one.panels())
                 .seats().stream().allMatch(seat -> world.worker(seat).seat().equals(seat)));
+        boolean nobodyHasAll =
+                all(one -> !world.workers.stream().map(ModelWorker::lastSeen).allMatch(one.memory.log::covers));
+        if (mostHaveForgotten && (forked || nobodyHasAll)) {
+            return true;
+        }
         return forked && (!witnessesRemember || lapses.size() > 1 || !all(this::witnessesAgreeOn));
     }
 
@@ -291,7 +344,8 @@ final class WitnessSchedule {
         } else if (fault == Fault.DRAIN_WORKER) {
             worker.draining = !worker.draining;
             world.note(worker, "began or ended a drain");
-        } else {
+        } else if (breach != Breach.MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL
+                || worker.equals(world.workers.getFirst())) {
             worker.loseDisk();
             world.note(worker, "lost what it had witnessed");
         }
@@ -308,11 +362,23 @@ final class WitnessSchedule {
                 .min()
                 .orElseThrow();
         boolean bound = all(one -> one.memory.log.panels(heardByAll).stream().allMatch(Panel::binds));
-        if (taken.isEmpty()
-                || (!minority && breach != Breach.MOST_GATEWAYS_FORGET)
-                || (fault == Fault.RESUME && !bound && breach != Breach.RESUMED_WITHOUT_A_BINDING_PANEL)) {
+        boolean allowed = switch (breach) {
+            case NONE, WITNESSES_ARE_PUT_BACK_TOO -> minority && (bound || fault != Fault.RESUME);
+            case RESUMED_WITHOUT_A_BINDING_PANEL -> minority;
+            case MOST_GATEWAYS_FORGET -> bound || fault != Fault.RESUME;
+            // Empty disks and those from before the panel are left to Founding and Hearing, which the model lacks.
+            case MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL ->
+                (minority && !mostHaveForgotten)
+                        || (fault != Fault.EMPTY_DISK
+                                && taken.stream()
+                                        .allMatch(old -> old.log.panels(old.commit).stream()
+                                                .allMatch(Panel::binds)));
+            case RESUMED_BESIDE_A_SIXTH_VOTE -> lapses.isEmpty() || lapses.containsKey(gateway);
+        };
+        if (taken.isEmpty() || !allowed) {
             return;
         }
+        mostHaveForgotten |= !minority;
         long term =
                 world.gateways.stream().mapToLong(one -> one.memory.term).max().orElseThrow();
         lapses.merge(

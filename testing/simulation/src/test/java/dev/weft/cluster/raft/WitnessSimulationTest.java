@@ -45,14 +45,48 @@ final class WitnessSimulationTest {
                         seed -> WitnessSchedule.run(seed, Plant.NONE, Breach.WITNESSES_ARE_PUT_BACK_TOO)))
                 .containsKey("read");
         assertThatSomeScheduleFails(
-                54, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
+                68, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
     }
 
-    /** These once stayed stopped. A few witnesses had seen more than the rest, or a candidate knew that its branch was committed. */
-    @ParameterizedTest
-    @CsvSource({"7983", "57273", "60187"})
-    void twoBranchesNeedNoOperator(long seed) {
-        assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).doesNotContainKey("needs the operator");
+    @Test
+    void underABindingPanelAnyNumberOfGatewaysMayForget() {
+        assertThat(Seeds.run(
+                        Seeds.count(200),
+                        seed -> WitnessSchedule.run(
+                                seed, Plant.NONE, Breach.MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL)))
+                .containsKey("stopped by a witness");
+    }
+
+    @Test
+    void besideASixthVoteOneOfFiveGatewaysMayBeResumed() {
+        assertThat(Seeds.run(
+                        Seeds.count(100),
+                        seed -> WitnessSchedule.run(seed, Plant.NONE, Breach.RESUMED_BESIDE_A_SIXTH_VOTE)))
+                .containsKeys("resumed", "stopped without four of six");
+        assertThatSomeScheduleFails(
+                36, Plant.SIXTH_VOTE_ENDS_WITH_ITS_WORKER, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
+        assertThatSomeScheduleFails(
+                223, Plant.VOTES_OF_FORKED_LOGS_COUNT, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
+    }
+
+    /** Searches of 70,000 once stopped in these states. A few witnesses had seen more than the rest, or a candidate knew that its branch was committed. */
+    @Test
+    void twoBranchesNeedNoOperator() {
+        ModelWorld world = new ModelWorld(new Random(0), Plant.NONE, 3, 3);
+        ModelGateway candidate = world.gateways.getFirst();
+        world.runUntil(() -> candidate.memory.commit > 10);
+        ModelLog log = candidate.memory.log;
+        Quorum quorum = candidate.quorum(Plant.MAJORITY_ELECTS);
+        EntryId ours = log.entryAt(8).orElseThrow();
+        EntryId twin = new EntryId(ours.position(), ours.nonce() + 1);
+        assertThat(quorum.counts(log, 8, twin, Map.of())).isTrue();
+
+        Map<Seat, Witnessed> heard = new HashMap<>();
+        heard.put(world.workers.get(0).seat(), new Witnessed(ours.term(), ours));
+        heard.put(world.workers.get(1).seat(), Witnessed.NOTHING);
+        assertThat(quorum.counts(log, 7, twin, heard)).isFalse();
+        heard.put(world.workers.get(2).seat(), Witnessed.NOTHING);
+        assertThat(quorum.counts(log, 7, twin, heard)).isTrue();
     }
 
     @Test
@@ -60,15 +94,9 @@ final class WitnessSimulationTest {
         int count = Seeds.count(200);
         Map<String, Long> events = Seeds.run(count, seed -> WitnessSchedule.runInHardship(seed, Plant.NONE));
         if (count >= 200) {
-            assertThat(events).containsKeys("recovered", "lost with its rack");
+            assertThat(events)
+                    .containsKeys("recovered", "lost with its rack", "needs the operator's choice of a branch");
         }
-    }
-
-    /** A lost leader had confirmed the older of two tails. */
-    @Test
-    void aRecoveryDoesNotTrustATailForItsLaterTerm() {
-        assertThat(WitnessSchedule.runInHardship(42615, Plant.NONE))
-                .containsKey("needs the operator's choice of a branch");
     }
 
     @Test
@@ -111,21 +139,21 @@ final class WitnessSimulationTest {
     /** Some take thousands of schedules to show. So each search begins at a seed that does, until the model is changed. */
     @ParameterizedTest
     @CsvSource({
-        "MAJORITY_COMMITS, 24, confirmed",
-        "MAJORITY_ELECTS, 0, confirmed",
-        "MAJORITY_READS, 85, A read",
-        "READS_AT_THE_LEADERS_COMMIT, 236, A read",
-        "ENTRIES_HAVE_NO_NONCE, 0, confirmed",
-        "VOTES_OF_FORKED_LOGS_COUNT, 1005, confirmed",
-        "FORKED_CANDIDATE_KEEPS_ITS_LOG, 2123, does not serve",
-        "WITNESS_PROMISES_NOTHING, 664, confirmed",
-        "WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM, 2848, confirmed",
-        "EMPTY_WITNESS_KEEPS_ITS_SEAT, 106, confirmed",
-        "NEW_PANEL_COUNTS_ALONE, 497, confirmed",
-        "NEW_PANEL_COUNTS_ONCE_COMMITTED, 1630, confirmed",
-        "ANY_MAJORITY_GOES_ON_WITHOUT_A_SINGLE_WITNESS, 194, confirmed",
-        "REJOINS_WITHOUT_HEARING_WITNESSES, 172, confirmed",
-        "REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE, 242, confirmed"
+        "MAJORITY_COMMITS, 0, confirmed",
+        "MAJORITY_ELECTS, 26, confirmed",
+        "MAJORITY_READS, 44, A read",
+        "READS_AT_THE_LEADERS_COMMIT, 99, A read",
+        "ENTRIES_HAVE_NO_NONCE, 15, confirmed",
+        "FORKED_CANDIDATE_KEEPS_ITS_LOG, 384, does not serve",
+        "WITNESS_PROMISES_NOTHING, 266, confirmed",
+        "WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM, 3704, confirmed",
+        "EMPTY_WITNESS_KEEPS_ITS_SEAT, 193, confirmed",
+        "VACANT_SEATS_ARE_SILENT, 9, does not serve",
+        "NEW_PANEL_COUNTS_ALONE, 224, confirmed",
+        "NEW_PANEL_COUNTS_ONCE_COMMITTED, 1091, confirmed",
+        "ANY_MAJORITY_GOES_ON_WITHOUT_A_SINGLE_WITNESS, 270, confirmed",
+        "REJOINS_WITHOUT_HEARING_WITNESSES, 1, confirmed",
+        "REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE, 1518, confirmed"
     })
     void eachRuleIsNeeded(Plant plant, long firstSeed, String failure) {
         assertThatSomeScheduleFails(firstSeed, plant, Breach.NONE, failure);
@@ -192,9 +220,9 @@ final class WitnessSimulationTest {
 
     /** These are the assumptions in docs/guarantees.md. */
     @ParameterizedTest
-    @CsvSource({"RESUMED_WITHOUT_A_BINDING_PANEL", "MOST_GATEWAYS_FORGET"})
-    void eachAssumptionIsNeeded(Breach breach) {
-        assertThatSomeScheduleFails(0, Plant.NONE, breach, "confirmed");
+    @CsvSource({"RESUMED_WITHOUT_A_BINDING_PANEL, 391", "MOST_GATEWAYS_FORGET, 6"})
+    void eachAssumptionIsNeeded(Breach breach, long firstSeed) {
+        assertThatSomeScheduleFails(firstSeed, Plant.NONE, breach, "confirmed");
     }
 
     private static void assertThatSomeScheduleFails(long firstSeed, Plant plant, Breach breach, String failure) {

@@ -15,6 +15,7 @@ import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Departure;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
+import dev.weft.cluster.raft.Seats;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.spi.table.SystemTables;
@@ -54,7 +55,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
             new ColumnMetadata("kept_bytes", BIGINT),
             new ColumnMetadata("health", VARCHAR),
             new ColumnMetadata("stop_waits_for", VARCHAR),
-            new ColumnMetadata("int8_kernel", VARCHAR));
+            new ColumnMetadata("int8_kernel", VARCHAR),
+            new ColumnMetadata("witness", BOOLEAN));
 
     private static final List<ColumnMetadata> GROUP_COLUMNS = List.of(
             new ColumnMetadata("group_id", BIGINT),
@@ -153,7 +155,8 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 membership
                         .lastReport(member.id())
                         .flatMap(last -> last.report(NodesExtension.KERNEL_REPORT, String.class))
-                        .orElse(null));
+                        .orElse(null),
+                Seats.isSeated(snapshot, member.id()));
     }
 
     /** What must happen before stopping a node costs nothing. */
