@@ -200,6 +200,7 @@ Every new quorum was a quorum before, so nothing that was safe became unsafe. An
 **The simulation** first stopped for good in 21 of 400 schedules. That was the model's fault: it allowed one call to each worker, so a wiped worker's old seat starved its new one. Its first runs with most gateways forgetting also forked at index 0, since the model's empty disks found a new cluster, which the product's do not.
 That kind of schedule now gives most gateways only copies that name a binding panel, and lets one worker lose its disk. The referee excuses a stop there only if no gateway has all that the witnesses saw, or logs have forked, and then demands that `weft recover` ends it.
 
-SIMTABLE
+**A new stop.** The first 70,000 ordinary schedules lost nothing, but four stayed stopped (seeds 5486, 34676, 37963 and 39535). In each a resumed leader had made two branches, the holders of the false one had dropped it, and witnesses still named its end. All gateways together used to settle that.
+Now it looks just like gateways that have all forgotten a confirmed change, so the stop is right. The referee had excused a split only between gateways. It now excuses this one too, if a gateway still has all that was confirmed, and demands that a recovery ends it.
 
 Under a binding panel, 12,000 schedules no longer showed that a forked voter must not count. Beside a sixth vote 224 did, so the rule stays. Four seeds that had once reached rare states no longer do, and those states are now written out in tests.

@@ -264,6 +264,14 @@ final class WitnessSchedule {
         if (mostHaveForgotten && (forked || nobodyHasAll)) {
             return true;
         }
+        // The holders of a false branch have dropped it, so to the witnesses that saw it all gateways seem to have
+        // forgotten.
+        if (!forked
+                && nobodyHasAll
+                && world.events.containsKey("resumed as a leader")
+                && world.events.containsKey("dropped its unconfirmed entries")) {
+            return !all(one -> !one.memory.log.holds(world.confirmed.getLast().id()));
+        }
         return forked && (!witnessesRemember || lapses.size() > 1 || !all(this::witnessesAgreeOn));
     }
 
