@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public final class Handshake {
     private static final int MAGIC = 0x57454654;
-    private static final int VERSION = 7;
+    private static final int VERSION = 8;
     private static final byte CLEAR = 0;
 
     /** The greeting's code for an encrypted link. The code 1 stood for the first release's own encryption. */

@@ -74,6 +74,7 @@ final class ModelWorker extends ModelNode {
     }
 
     /** The inner result is empty if the seat is vacant. */
+    @SuppressWarnings("OptionalMapToOptional") // No answer differs from the answer that the seat is vacant.
     Optional<Optional<Witnessed>> answerFor(Seat seat, Supplier<Optional<Witnessed>> handler) {
         return seat.token() != token
                 ? Optional.of(Optional.empty())
