@@ -175,12 +175,12 @@ SELECT abs(holdout_loss - 0.045) < 0.005 AS near_the_best FROM pinball.versions 
 > true
 DROP MODEL pinball;
 
--- A row counts by its weight, and NULL is 1. Here the weighted mean is (3 * 10 + 1 * 2 + 0 * 1000) / 4.
+-- A row counts by its weight, NULL is 1, and a row of 0 is in no batch. Here the weighted mean is (3 * 10 + 1 * 2 + 0 * 1000) / 4.
 CREATE TABLE votes AS
 SELECT id, 1 AS one, ARRAY[10, 2, 1000][id % 3 + 1] AS amount, ARRAY[3, NULL, 0][id % 3 + 1] AS trust FROM UNNEST(sequence(1, 300)) t(id);
 > changed: 300
 CREATE MODEL trusting WITH (
-    label = 'amount', id = 'id', sample_weight = 'trust', task = 'regression', hidden = ARRAY[], optimizer = 'sgd', learning_rate = 0.2, batch_size = 300)
+    label = 'amount', id = 'id', sample_weight = 'trust', task = 'regression', hidden = ARRAY[], optimizer = 'sgd', learning_rate = 0.2, batch_size = 200)
 AS SELECT * FROM votes;
 -- quiet
 TRAIN MODEL trusting FOR 60 EPOCHS WITH (nodes = 2);

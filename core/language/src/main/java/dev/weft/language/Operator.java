@@ -91,8 +91,10 @@ public sealed interface Operator {
         FEATURES,
         /** The labels: one-hot classes, or the one column of a regression's target. */
         LABELS,
-        /** One column: the weight of each example's class. */
-        WEIGHTS
+        /** One column: the weight of each example's class, times its own. */
+        WEIGHTS,
+        /** Those weights, divided by their mean over all rows that the job can train on. */
+        RELATIVE_WEIGHTS
     }
 
     default Alignment alignment() {

@@ -14,6 +14,7 @@ import dev.weft.sql.tables.catalog.SchemaRepair;
 import dev.weft.sql.trino.internal.NamesInQueries;
 import dev.weft.training.job.records.PublishingMigration;
 import dev.weft.training.job.records.UpgradedJobs;
+import dev.weft.training.model.NetworkMigration;
 import dev.weft.training.version.DefinitionMigration;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,8 @@ final class Upgrade {
             Migration.toFormat(4, ReplacedViews::passOnNext),
             Migration.toFormat(5, AccountMigration::identifyNext),
             Migration.toFormat(5, PublishingMigration::forgetNextBestLossesOfClassifiers),
-            Migration.toFormat(5, ListingName::freeNext)));
+            Migration.toFormat(5, ListingName::freeNext),
+            Migration.toFormat(5, NetworkMigration::renewNext)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

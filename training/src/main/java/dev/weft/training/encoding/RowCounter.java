@@ -19,9 +19,9 @@ import java.util.stream.IntStream;
  * such terms. So is a vector of only such numbers, but a scan does not read most vectors, and so counts none.
  */
 public final class RowCounter {
-    /** Counts the unknown values of one feature, among some rows. */
+    /** Counts the unknown values of one feature, among some rows of a page of the given size. */
     private interface Unknowns {
-        long among(Cells cells, int[] rows);
+        long among(Cells cells, int size, int[] rows);
     }
 
     private record Column(String name, int position, Unknowns unknowns) {}
@@ -53,12 +53,15 @@ public final class RowCounter {
     }
 
     public void add(RowPage page) {
-        rows += page.size();
-        labels.ifPresent(encoder -> addLabels(encoder, page));
-        int[] all = IntStream.range(0, page.size()).toArray();
+        add(page, IntStream.range(0, page.size()).toArray());
+    }
+
+    public void add(RowPage page, int[] counted) {
+        rows += counted.length;
+        labels.ifPresent(encoder -> addLabels(encoder, page, counted));
         for (int index = 0; index < unknownValues.length; index++) {
             Column feature = features.get(index);
-            unknownValues[index] += feature.unknowns().among(page.column(feature.position()), all);
+            unknownValues[index] += feature.unknowns().among(page.column(feature.position()), page.size(), counted);
         }
     }
 
@@ -72,8 +75,8 @@ public final class RowCounter {
         return new RowCounts(rows, unlabelled, unknownLabels, byName);
     }
 
-    private void addLabels(LabelEncoder encoder, RowPage page) {
-        for (int row = 0; row < page.size(); row++) {
+    private void addLabels(LabelEncoder encoder, RowPage page, int[] counted) {
+        for (int row : counted) {
             double label = encoder.encode(page, row);
             unlabelled += Double.isNaN(label) ? 1 : 0;
             unknownLabels += label == LabelEncoder.UNKNOWN_CLASS ? 1 : 0;
@@ -87,17 +90,18 @@ public final class RowCounter {
                 numbersBeyond(moment.cyclesOnly() ? Feature.Scaling.NONE : moment.scaling(), false);
             case Feature.Category category -> unknownCategories(new HashSet<>(category.values()));
             case Feature.Bag bag -> unknownBags(new HashSet<>(bag.terms()));
-            case Feature.Embedded _ -> (cells, rows) -> cells.mayHaveNull() ? count(rows, cells::isNull) : 0;
-            case Feature.Vector vector -> readsVectors ? unknownVectors(vector.elements()) : (_, _) -> 0;
+            case Feature.Embedded _ -> (cells, _, rows) -> cells.mayHaveNull() ? count(rows, cells::isNull) : 0;
+            case Feature.Vector vector -> readsVectors ? unknownVectors(vector.elements()) : (_, _, _) -> 0;
         };
     }
 
     private static Unknowns numbersBeyond(Feature.Scaling scaling, boolean asFloats) {
-        return (cells, rows) -> {
-            double[] numbers = new double[rows.length];
+        return (cells, size, rows) -> {
+            double[] numbers = new double[size];
             cells.numbers(numbers);
             long beyond = 0;
-            for (double number : numbers) {
+            for (int row : rows) {
+                double number = numbers[row];
                 beyond += scaling.covers(number) || (asFloats && (float) number == (float) scaling.fill()) ? 0 : 1;
             }
             return beyond;
@@ -107,7 +111,7 @@ public final class RowCounter {
     /** A vector of another length is refused where it is encoded. */
     private static Unknowns unknownVectors(List<Feature.Scaling> elements) {
         double[] values = new double[elements.size()];
-        return (cells, rows) -> count(rows, row -> {
+        return (cells, _, rows) -> count(rows, row -> {
             if (cells.isNull(row) || cells.length(row) != values.length) {
                 return true;
             }
@@ -119,7 +123,7 @@ public final class RowCounter {
     }
 
     private static Unknowns unknownCategories(Set<String> known) {
-        return (cells, rows) -> {
+        return (cells, _, rows) -> {
             long[] found = {0};
             cells.countTexts(rows, (text, count) -> found[0] += known.contains(text) ? count : 0);
             return rows.length - found[0];
@@ -127,7 +131,7 @@ public final class RowCounter {
     }
 
     private static Unknowns unknownBags(Set<String> known) {
-        return (cells, rows) -> count(rows, row -> cells.isNull(row) || hasOnlyOthers(cells, row, known));
+        return (cells, _, rows) -> count(rows, row -> cells.isNull(row) || hasOnlyOthers(cells, row, known));
     }
 
     private static boolean hasOnlyOthers(Cells bags, int row, Set<String> known) {

@@ -2,7 +2,10 @@ package dev.weft.training.encoding;
 
 import java.util.List;
 
-/** Reads how much each row counts in the loss. A row counts 1 if the model has no such column, or if its value is NULL. */
+/**
+ * Reads as how many rows each row counts. That is 1 if the model has no such column, or if its value is NULL. A row of weight 0 is
+ * neither fitted to, trained on nor held out, so nothing else in it matters.
+ */
 public final class SampleWeights {
     private static final int NONE = -1;
 
@@ -41,6 +44,14 @@ public final class SampleWeights {
             throw tooLarge();
         }
         return weight;
+    }
+
+    public boolean isZero(RowPage page, int row) {
+        return position != NONE && isZero(page.column(position), row);
+    }
+
+    public static boolean isZero(Cells weights, int row) {
+        return !weights.isNull(row) && weights.number(row) == 0;
     }
 
     public EncodingException tooLarge() {

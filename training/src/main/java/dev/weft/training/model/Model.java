@@ -211,6 +211,6 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
     /** This model with all of another's definition but the rules for checking, keeping and publishing versions. */
     public Model takingOver(Model other) {
         Model then = definedAs(other);
-        return then.withDefinition(then.definition.altered(options().housekeepingFor(then.options())));
+        return then.withDefinition(then.definition.renewed().altered(options().housekeepingFor(then.options())));
     }
 }

@@ -115,6 +115,12 @@ public record ModelDefinition(
         return new ModelDefinition(changed.options, query, changed.program, selectList, evenTies, precisionByWidth);
     }
 
+    /** This definition, ready to train on. Before format 5, a standard network's text divided each batch by its own weights. */
+    ModelDefinition renewed() {
+        String text = options.expansion().filter(_ -> options.weighsRows()).orElse(program);
+        return new ModelDefinition(options, source, text, transform, evenTies, precisionByWidth);
+    }
+
     ModelDefinition withPrecisionByWidth(String precision) {
         return new ModelDefinition(
                 options.altered(Map.of("precision", precision)), source, program, transform, evenTies, true);

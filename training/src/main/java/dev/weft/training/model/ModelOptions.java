@@ -358,6 +358,10 @@ public record ModelOptions(
         return inputs.maskRate().orElse(optimization.isPresent() ? InputOptions.MASK_RATE_DEFAULT : 0);
     }
 
+    boolean weighsRows() {
+        return !classWeights.isEmpty() || sampleWeight.isPresent();
+    }
+
     /** The recursive program that the standard network stands for. */
     Optional<String> expansion() {
         return network.map(shape -> StandardNetwork.forwardPass(new StandardNetwork.Options(
@@ -365,7 +369,7 @@ public record ModelOptions(
                 shape.hidden,
                 shape.activation,
                 shape.dropout,
-                !classWeights.isEmpty() || sampleWeight.isPresent(),
+                weighsRows(),
                 shape.design,
                 optimization.orElseThrow(),
                 new StandardNetwork.Embedding(

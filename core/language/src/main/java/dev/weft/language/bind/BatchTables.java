@@ -14,10 +14,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The tables that come from the batch, and that a program may read but not define. */
 final class BatchTables {
     private static final TextPosition NOWHERE = new TextPosition(1, 1);
+
+    /** A program may have a table or a group of inputs of this name, which then hides the batch's. */
+    private static final String RELATIVE_WEIGHTS = "relative_weights";
 
     private BatchTables() {}
 
@@ -25,15 +29,18 @@ final class BatchTables {
      * How many indices each table of the batch has. The label's tables are listed even for a model without a label, so
      * that an error can say why it lacks them.
      */
-    static Map<String, Integer> arities(Signature signature) {
+    static Map<String, Integer> arities(Signature signature, Set<String> defined) {
         Map<String, Integer> arities = new HashMap<>(Map.of("features", 1, "labels", 1, "class_weights", 1));
-        templates(signature)
+        if (!defined.contains(RELATIVE_WEIGHTS)) {
+            arities.put(RELATIVE_WEIGHTS, 1);
+        }
+        templates(signature, defined)
                 .forEach(template ->
                         arities.put(template.family(), 1 + template.patterns().size()));
         return arities;
     }
 
-    static List<Template> templates(Signature signature) {
+    static List<Template> templates(Signature signature, Set<String> defined) {
         List<Template> templates = new ArrayList<>();
         if (signature.featureWidth() > 0) {
             templates.add(template(
@@ -56,6 +63,11 @@ final class BatchTables {
             IndexExpression index = new IndexExpression.Constant(input + 1);
             templates.add(template("keys", List.of(new Template.Pattern(index, Optional.of(index))), source));
             keys.get(input).name().ifPresent(name -> templates.add(template(name, List.of(), source)));
+        }
+        if (signature.labelWidth() > 0
+                && !defined.contains(RELATIVE_WEIGHTS)
+                && templates.stream().noneMatch(template -> template.family().equals(RELATIVE_WEIGHTS))) {
+            templates.add(template(RELATIVE_WEIGHTS, List.of(), new FromItem.Batch(BatchPart.RELATIVE_WEIGHTS, 0, 1)));
         }
         return templates;
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Binds a program's definitions. */
 public final class Binder {
@@ -30,9 +31,9 @@ public final class Binder {
     private final Set<String> batchTables;
     private final Map<String, Integer> arities = new HashMap<>();
 
-    private Binder(Signature signature) {
+    private Binder(Signature signature, Set<String> defined) {
         constants = VisibleNames.of(signature);
-        arities.putAll(BatchTables.arities(signature));
+        arities.putAll(BatchTables.arities(signature, defined));
         batchTables = Set.copyOf(arities.keySet());
     }
 
@@ -41,7 +42,10 @@ public final class Binder {
      * batch.
      */
     public static List<Template> bind(ProgramText text, Signature signature) {
-        Binder binder = new Binder(signature);
+        Set<String> defined = text.definitions().stream()
+                .map(definition -> definition.head().family())
+                .collect(Collectors.toSet());
+        Binder binder = new Binder(signature, defined);
 
         text.definitions().forEach(definition -> binder.declare(definition.head()));
 
@@ -49,7 +53,7 @@ public final class Binder {
         text.definitions().forEach(definition -> templates.add(binder.define(definition)));
         text.loss().ifPresent(reference -> templates.add(binder.clause(Template.LOSS, reference, text)));
         text.predict().ifPresent(reference -> templates.add(binder.clause(Template.PREDICT, reference, text)));
-        templates.addAll(BatchTables.templates(signature));
+        templates.addAll(BatchTables.templates(signature, defined));
         return List.copyOf(templates);
     }
 

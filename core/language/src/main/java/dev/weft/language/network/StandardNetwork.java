@@ -320,17 +320,9 @@ public final class StandardNetwork {
         return "z[i][" + layers + "]";
     }
 
-    /**
-     * Defines the loss. Its divisor has a tiny floor, below every sum of weights that is not 0, so a batch whose
-     * weights are all 0 has a loss of 0.
-     */
+    /** Defines the loss. Divided by the batch's own weights, a heavy row could never count for more than one batch. */
     private void cost(String losses) {
-        if (options.weighted()) {
-            define("share[i:1...] AS (class_weights[i] / maximum(total(class_weights[i]), 1e-37))");
-            define("cost[i:1...] AS (total(%s * share[i]))", losses);
-        } else {
-            define("cost[i:1...] AS (mean(%s))", losses);
-        }
+        define("cost[i:1...] AS (mean(%s%s))", losses, options.weighted() ? " * relative_weights[i]" : "");
     }
 
     /** Defines a table for each layer that has a body. Neighbouring layers with the same body share one definition. */

@@ -102,10 +102,7 @@ final class HandWrittenNetwork {
                     SELECT s.r, s.c, exp(s.m) / t.m AS m FROM shifted[i] s JOIN mass[i] t ON s.r = t.r)""");
         boolean weighted = options.weighted();
         if (weighted) {
-            define("""
-                    share[i:1...] AS (
-                        SELECT w.r, w.c, w.m / t.m AS m
-                        FROM class_weights[i] w CROSS JOIN (SELECT sum(total(m)) AS m FROM class_weights[i]) t)""");
+            define("share[i:1...] AS (SELECT r, c, m / batch_size AS m FROM relative_weights[i])");
         }
         String join = weighted ? "\n        JOIN share[i] w ON w.r = y.r" : "";
         define(
@@ -113,8 +110,10 @@ final class HandWrittenNetwork {
                 cost[i:1...] AS (
                     SELECT %s
                     FROM labels[i] y JOIN shifted[i] s ON y.r = s.r AND y.c = s.c JOIN mass[i] t ON y.r = t.r%s)""",
-                weighted ? "sum(total(y.m * (ln(t.m) - s.m) * w.m))" : "sum(total(y.m * (ln(t.m) - s.m))) / batch_size",
-                join);
+                weighted
+                        ? "sum(total(y.m * (ln(t.m) - s.m) * w.m)) / batch_size"
+                        : "sum(total(y.m * (ln(t.m) - s.m))) / batch_size",
+                join.replace("share", "relative_weights"));
         define("""
 
                 -- Backward

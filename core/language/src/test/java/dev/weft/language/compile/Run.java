@@ -45,9 +45,17 @@ final class Run {
                             case FEATURES -> batch.features();
                             case LABELS -> batch.labels();
                             case WEIGHTS -> batch.weights();
+                            case RELATIVE_WEIGHTS -> relative(batch.weights());
                         }));
         slots = outcome.state();
         return outcome.result().map(loss -> (double) loss.get(0, 0)).orElse(Double.NaN);
+    }
+
+    /** The batch stands for the whole source. */
+    private static double[][] relative(double[][] weights) {
+        double mean =
+                Arrays.stream(weights).mapToDouble(row -> row[0]).average().orElseThrow();
+        return Arrays.stream(weights).map(row -> new double[] {row[0] / mean}).toArray(double[][]::new);
     }
 
     void set(Slot slot, double[][] values) {

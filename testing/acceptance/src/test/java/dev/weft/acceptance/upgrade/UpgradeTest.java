@@ -63,6 +63,7 @@ final class UpgradeTest {
             if (release.equals("377fade0")) {
                 textsBeyondTheirTypeCountAsTheyRead(admin);
             }
+            weightedModelsDivideByTheMeanOfAllRows(release, admin);
             Await.until("the old spools are freed", () -> spools.stream().noneMatch(Files::exists));
         }
     }
@@ -86,6 +87,7 @@ final class UpgradeTest {
                 showCreateTrains(release, admin, "classifier", 30);
                 showCreateReproduces(release, admin, "regression", 20);
                 printsWhatTheOldBuildPrinted(release, admin);
+                weightedModelsDivideByTheMeanOfAllRows(release, admin);
                 if (release.equals("377fade0")) {
                     weightsForWholeTimesAreNotPublishedForCutOnes(cluster, admin);
                     norAreThoseWhoseQueryCutsTimes(admin);
@@ -129,6 +131,14 @@ final class UpgradeTest {
         }
         sql.execute(view.formatted("CAST(CAST(day AS timestamp with time zone)", 255));
         sql.execute("TRAIN MODEL program FOR 1 ITERATIONS");
+    }
+
+    private static void weightedModelsDivideByTheMeanOfAllRows(String release, Sql sql) {
+        for (String model : release.equals("45dc9e81") ? List.of("classifier", "weighed") : List.of("classifier")) {
+            assertThat(sql.rows("EXPLAIN (TYPE LOGICAL) TRAIN MODEL %s WITH (derived = false)".formatted(model))
+                            .toString())
+                    .contains("relative_weights[i]");
+        }
     }
 
     private static boolean isBeforeFormat3(String release) {

@@ -19,6 +19,9 @@ public final class ExactSum {
     /** Up to this exponent, in either direction, two doubles hold a number's square exactly. */
     private static final int SQUARED_EXPONENT_MAX = 480;
 
+    /** Likewise four doubles hold a product of three numbers. */
+    private static final int CUBED_EXPONENT_MAX = 280;
+
     private static final long DIGIT_MASK = 0xFFFF_FFFFL;
     private static final int ADDS_BETWEEN_CARRIES = 1 << 30;
 
@@ -97,6 +100,31 @@ public final class ExactSum {
         if (lost != 0 && Double.isFinite(product)) {
             add(lost);
         }
+    }
+
+    /** Adds a product of three finite numbers exactly, however large or small it is. */
+    public void addProduct(double first, double second, double third) {
+        if (isModerate(first) && isModerate(second) && isModerate(third)) {
+            double product = first * second;
+            addProduct(product, third);
+            addProduct(Math.fma(first, second, -product), third);
+            return;
+        }
+        int power = Math.getExponent(first) + Math.getExponent(second) + Math.getExponent(third);
+        double product = significand(first) * significand(second);
+        for (double part : new double[] {product, Math.fma(significand(first), significand(second), -product)}) {
+            double rounded = part * significand(third);
+            addToDigits(rounded, power);
+            addToDigits(Math.fma(part, significand(third), -rounded), power);
+        }
+    }
+
+    private static boolean isModerate(double factor) {
+        return factor == 0 || Math.abs(Math.getExponent(factor)) <= CUBED_EXPONENT_MAX;
+    }
+
+    private static double significand(double value) {
+        return Math.scalb(value, -Math.getExponent(value));
     }
 
     /** Adds a square exactly, even one that is too large or too small for a double. */

@@ -20,7 +20,7 @@ final class BagSummary {
     private Map<String, NumberSummary> byTerm = new HashMap<>();
 
     /** Adds a bag whose terms get inputs. A term that an array repeats has its count for a weight. */
-    void addTerms(Cells cells, int row, ValueCounts terms) {
+    void addTerms(Cells cells, int row, double rowWeight, ValueCounts terms) {
         Map<String, Double> bag = new HashMap<>();
         cells.terms(row, (term, weight) -> {
             terms.add(term, 1);
@@ -31,10 +31,10 @@ final class BagSummary {
             float weight = entry.getValue().floatValue();
             if (weight != 0 && Float.isFinite(weight)) {
                 length++;
-                weights.add(weight);
+                weights.add(weight, rowWeight);
                 if (!terms.overflowed()) {
                     byTerm.computeIfAbsent(entry.getKey(), _ -> NumberSummary.ofPart())
-                            .add(weight);
+                            .add(weight, rowWeight);
                 }
             }
         }
@@ -45,11 +45,11 @@ final class BagSummary {
     }
 
     /** Adds a bag that is embedded. */
-    void addKeys(Cells cells, int row) {
+    void addKeys(Cells cells, int row, double rowWeight) {
         long before = weights.count();
         cells.termIds(row, (_, weight) -> {
             if (weight != 0) {
-                weights.add(weight);
+                weights.add(weight, rowWeight);
             }
         });
         if (weights.count() > before) {

@@ -5,6 +5,8 @@ import dev.weft.training.encoding.CalendarCycle;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.SourceColumn.Kind;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -34,7 +36,10 @@ final class ColumnCoverage {
     @JsonProperty
     private long[] moments = {};
 
-    void add(Kind kind, Cells cells, int[] rows) {
+    @JsonProperty
+    private Surplus surplus = new Surplus();
+
+    void add(Kind kind, Cells cells, int[] rows, double[] weights) {
         boolean isMoment = kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIME;
         if (!isMoment && !cells.mayHaveNull()) {
             return;
@@ -43,18 +48,23 @@ final class ColumnCoverage {
             if (cells.isNull(row)) {
                 nulls++;
             } else if (isMoment) {
-                addMoment(cells.number(row));
+                addMoment(cells.number(row), weights[row]);
             }
         }
     }
 
-    private void addMoment(double days) {
+    private void addMoment(double days, double weight) {
         if (!spansTheYear()) {
             partsOfYear |= 1 << CalendarCycle.YEAR.part(days, PARTS_OF_YEAR);
         }
         moments = moments.length == 0 ? new long[2 * PARTS] : moments;
-        moments[partOf(days)]++;
-        moments[PARTS + partOf(days / CalendarCycle.WEEK.days())]++;
+        addToPart(partOf(days), weight);
+        addToPart(PARTS + partOf(days / CalendarCycle.WEEK.days()), weight);
+    }
+
+    private void addToPart(int part, double weight) {
+        moments[part]++;
+        surplus.add(part, weight);
     }
 
     private static int partOf(double turns) {
@@ -63,6 +73,7 @@ final class ColumnCoverage {
 
     void add(ColumnCoverage other) {
         nulls += other.nulls;
+        surplus.add(other.surplus);
         partsOfYear |= other.partsOfYear;
         moments = Arrays.copyOf(moments, Math.max(moments.length, other.moments.length));
         for (int part = 0; part < other.moments.length; part++) {
@@ -97,10 +108,21 @@ final class ColumnCoverage {
         if (!Rarity.isLearnable(all - Arrays.stream(counts).max().orElseThrow(), all)) {
             return List.of(Scaling.constant(0), Scaling.constant(0));
         }
-        return List.of(wave(counts, all, StrictMath::sin), wave(counts, all, StrictMath::cos));
+        List<BigDecimal> weights = IntStream.range(first, first + PARTS)
+                .mapToObj(part -> surplus.at(part).add(BigDecimal.valueOf(moments[part])))
+                .toList();
+        BigDecimal usual = weights.stream()
+                .reduce(BigDecimal.ZERO, BigDecimal::add)
+                .divide(BigDecimal.valueOf(all), MathContext.DECIMAL128);
+        double[] worth = weights.stream()
+                .mapToDouble(
+                        weight -> weight.divide(usual, MathContext.DECIMAL128).doubleValue())
+                .toArray();
+        return List.of(wave(worth, all, StrictMath::sin), wave(worth, all, StrictMath::cos));
     }
 
-    private static Scaling wave(long[] counts, long all, DoubleUnaryOperator wave) {
+    /** @param counts how many rows of the mean weight each part is worth */
+    private static Scaling wave(double[] counts, long all, DoubleUnaryOperator wave) {
         double step = 2 * Math.PI / PARTS;
         double mean = 0;
         for (int part = 0; part < PARTS; part++) {

@@ -108,7 +108,12 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                 otherShare,
                 warning,
                 DistributionFitter.of(feature, column(position), profile.summary(position), profile.rows()),
-                DistributionFitter.ofElements(feature, column(position), profile.summary(position), profile.rows()));
+                DistributionFitter.ofElements(
+                        feature,
+                        column(position),
+                        profile.summary(position),
+                        profile.rows(),
+                        profile.roles().hasWeight()));
     }
 
     /** The number that lies furthest beyond the bounds, if any does. */

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Decides what is kept of a feature's values, for later rows to be compared with. */
+/** Decides what is kept of a feature's values, for later rows to be compared with. Those may have no weights, so none count here. */
 final class DistributionFitter {
     private static final int QUANTILES = 16;
 
@@ -40,7 +40,7 @@ final class DistributionFitter {
     }
 
     static Optional<ElementSpread> ofElements(
-            Feature feature, SourceColumn column, SourceProfile.Summary summary, long rows) {
+            Feature feature, SourceColumn column, SourceProfile.Summary summary, long rows, boolean weighted) {
         if (!(feature instanceof Feature.Vector vector)) {
             return Optional.empty();
         }
@@ -53,10 +53,10 @@ final class DistributionFitter {
                         : elements.stream()
                                 .map(element -> vectors - element.count())
                                 .toList(),
-                vector.elements().stream().noneMatch(Feature.Scaling::isRaw)
+                !weighted && vector.elements().stream().noneMatch(Feature.Scaling::isRaw)
                         ? List.of()
                         : elements.stream()
-                                .map(element -> new ScalingFitter(column).standard(element, rows))
+                                .map(element -> new ScalingFitter(column).standard(element.unweighted(), rows))
                                 .toList()));
     }
 
@@ -76,6 +76,7 @@ final class DistributionFitter {
                     .orElseThrow()
                     .weightsOf(term)
                     .filter(numbers -> numbers.count() >= COMMON_ROWS_MIN)
+                    .map(NumberSummary::unweighted)
                     .ifPresent(numbers -> {
                         Feature.Scaling standard = new ScalingFitter(column).standard(numbers, numbers.count());
                         // An amount that never varied has no deviation, and is measured in its own size.

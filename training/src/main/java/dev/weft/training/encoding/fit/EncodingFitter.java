@@ -47,6 +47,9 @@ public final class EncodingFitter {
     }
 
     public Encoding encoding(long storedRows) {
+        if (profile.rows() == 0 && profile.weightlessRows() > 0) {
+            throw new EncodingException("The model's source is empty: every row with a label has a weight of 0");
+        }
         if (profile.rows() == 0) {
             throw new EncodingException(
                     profile.skippedRows() == 0

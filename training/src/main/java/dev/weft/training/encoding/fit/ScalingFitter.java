@@ -27,7 +27,7 @@ record ScalingFitter(SourceColumn column) {
 
     /** Leaves numbers as they are. */
     Scaling raw(NumberSummary numbers) {
-        return Scaling.unbounded(0, 1, numbers.moments().mean());
+        return Scaling.unbounded(0, 1, numbers.count() == 0 ? 0 : new TameNumbers(numbers, 0, 0).mean());
     }
 
     /** @param rows with those in which the number is missing */
@@ -47,7 +47,7 @@ record ScalingFitter(SourceColumn column) {
                     mean, Math.max(1, Math.abs(mean)), mean, tame.min() - tame.range(), tame.max() + tame.range());
         }
         double deviation = deviationOf(tame);
-        double scale = Math.max(deviation, deviation * Math.sqrt((double) tame.count() / varying) / RARE_INPUT_MAX);
+        double scale = Math.max(deviation, deviation * Math.sqrt(tame.weightOverVarying()) / RARE_INPUT_MAX);
         double under = mean - tame.min();
         double over = tame.max() - mean;
         double doubt = tame.range() * NUMBERS_FOR_A_RANGE / tame.count();

@@ -67,6 +67,9 @@ public final class SourceProfile {
     private long skippedRows;
 
     @JsonProperty
+    private long weightlessRows;
+
+    @JsonProperty
     private double largestWeight;
 
     @JsonCreator
@@ -110,36 +113,65 @@ public final class SourceProfile {
     }
 
     void add(RowPage page, IntPredicate counts) {
-        int[] counted = IntStream.range(0, page.size()).filter(counts).toArray();
+        int[] all = IntStream.range(0, page.size()).filter(counts).toArray();
+        int[] counted =
+                Arrays.stream(all).filter(row -> !isWeightless(page, row)).toArray();
+        weightlessRows += all.length - counted.length;
         int[] labelled = Arrays.stream(counted)
                 .filter(row -> !roles.hasLabel() || isLabel(page.column(roles.label()), row))
                 .toArray();
-        rows += labelled.length;
         skippedRows += counted.length - labelled.length;
-        for (int column = 0; column < summaries.size(); column++) {
-            summaries.get(column).coverage().add(roles.columns().get(column).kind(), page.column(column), labelled);
-        }
-        if (roles.hasWeight()) {
-            // Reading a weight checks it, so a bad one is found now and not in the night.
-            for (int row : labelled) {
-                largestWeight = Math.max(
-                        largestWeight,
-                        SampleWeights.of(roles.columns().get(roles.weight()).name(), page.column(roles.weight()), row));
+        add(page, labelled, weightsOf(page, labelled));
+        if (roles.hasLabel() && !roles.regression()) {
+            // A class that weighs nothing still has its place, since clients take probabilities by their positions.
+            Cells labels = page.column(roles.label());
+            for (int row : all) {
+                if (isLabel(labels, row)) {
+                    summaries.get(roles.label()).values().add(labels.text(row), isWeightless(page, row) ? 0 : 1);
+                }
             }
         }
+    }
+
+    private boolean isWeightless(RowPage page, int row) {
+        return roles.hasWeight() && SampleWeights.isZero(page.column(roles.weight()), row);
+    }
+
+    /** Reading a weight checks it, so a bad one is found now and not in the night. */
+    private double[] weightsOf(RowPage page, int[] labelled) {
+        double[] weights = new double[page.size()];
+        Arrays.fill(weights, 1);
+        if (roles.hasWeight()) {
+            for (int row : labelled) {
+                weights[row] =
+                        SampleWeights.of(roles.columns().get(roles.weight()).name(), page.column(roles.weight()), row);
+                largestWeight = Math.max(largestWeight, weights[row]);
+            }
+        }
+        return weights;
+    }
+
+    private void add(RowPage page, int[] labelled, double[] weights) {
+        rows += labelled.length;
+        for (int column = 0; column < summaries.size(); column++) {
+            summaries
+                    .get(column)
+                    .coverage()
+                    .add(roles.columns().get(column).kind(), page.column(column), labelled, weights);
+        }
         if (roles.hasLabel() && roles.regression()) {
-            addFeature(roles.label(), page, labelled);
+            addFeature(roles.label(), page, labelled, weights);
         }
         for (int column : roles.features()) {
             if (roles.embedded().contains(column) || roles.columns().get(column).kind() == SourceColumn.Kind.CATEGORY) {
-                addKeys(column, page, labelled);
+                addKeys(column, page, labelled, weights);
             }
             if (summaries.get(column).bags().isPresent()) {
                 Distribution.countBags(
                         page.column(column), labelled, summaries.get(column).byHash());
             }
             if (!roles.embedded().contains(column)) {
-                addFeature(column, page, labelled);
+                addFeature(column, page, labelled, weights);
             }
         }
         for (int cross = 0; cross < crosses.size(); cross++) {
@@ -150,17 +182,12 @@ public final class SourceProfile {
                 crosses.get(cross).add(hashes[row]);
             }
         }
-        if (roles.hasLabel() && !roles.regression()) {
-            ValueCounts classes = summaries.get(roles.label()).values();
-            for (int row : labelled) {
-                classes.add(page.column(roles.label()).text(row), 1);
-            }
-        }
     }
 
     public void add(SourceProfile other) {
         rows += other.rows;
         skippedRows += other.skippedRows;
+        weightlessRows += other.weightlessRows;
         largestWeight = Math.max(largestWeight, other.largestWeight);
         for (int cross = 0; cross < crosses.size(); cross++) {
             crosses.get(cross).add(other.crosses.get(cross));
@@ -197,7 +224,7 @@ public final class SourceProfile {
                 .flatMap(summary -> summary.bags().stream())
                 .mapToLong(bags -> bags.byTerm().size())
                 .sum();
-        return new ProfileSize(lengths, terms, false);
+        return new ProfileSize(lengths, terms, false, roles.hasWeight());
     }
 
     /** The lengths of a page's vectors, by their columns, without those that are refused. */
@@ -263,6 +290,10 @@ public final class SourceProfile {
         return largestWeight;
     }
 
+    long weightlessRows() {
+        return weightlessRows;
+    }
+
     long skippedRows() {
         return skippedRows;
     }
@@ -274,7 +305,7 @@ public final class SourceProfile {
         return roles.regression() ? Float.isFinite((float) labels.number(row)) : Double.isFinite(labels.number(row));
     }
 
-    private void addKeys(int column, RowPage page, int[] labelled) {
+    private void addKeys(int column, RowPage page, int[] labelled, double[] weights) {
         Cells cells = page.column(column);
         DistinctCount keys = summaries.get(column).keys();
         boolean bag = KeyType.isBag(roles.columns().get(column));
@@ -290,14 +321,14 @@ public final class SourceProfile {
             }
             if (bag) {
                 cells.termIds(row, (id, _) -> keys.add(KeyEncoder.keyOf(id)));
-                summaries.get(column).bags().orElseThrow().addKeys(cells, row);
+                summaries.get(column).bags().orElseThrow().addKeys(cells, row, weights[row]);
             } else {
                 keys.add(KeyEncoder.keyOf(hashes[row]));
             }
         }
     }
 
-    private void addFeature(int column, RowPage page, int[] labelled) {
+    private void addFeature(int column, RowPage page, int[] labelled, double[] weights) {
         Cells cells = page.column(column);
         if (Arrays.stream(labelled).allMatch(cells::isNull)) {
             return;
@@ -310,7 +341,7 @@ public final class SourceProfile {
                 NumberSummary summary = numbersOfLength(column, 1).getFirst();
                 NumberHistogram histogram = summaries.get(column).histogram();
                 for (int row : labelled) {
-                    summary.add(numbers[row]);
+                    summary.add(numbers[row], weights[row]);
                     histogram.add(numbers[row], 1);
                 }
             }
@@ -327,13 +358,13 @@ public final class SourceProfile {
                 Arrays.stream(labelled)
                         .filter(row -> !cells.isNull(row))
                         .forEach(row ->
-                                summaries.get(column).bags().orElseThrow().addTerms(cells, row, values));
-            case VECTOR -> addVectors(column, cells, labelled);
+                                summaries.get(column).bags().orElseThrow().addTerms(cells, row, weights[row], values));
+            case VECTOR -> addVectors(column, cells, labelled, weights);
             case UNSUPPORTED -> throw new IllegalStateException("No feature can be of this kind");
         }
     }
 
-    private void addVectors(int column, Cells cells, int[] labelled) {
+    private void addVectors(int column, Cells cells, int[] labelled, double[] weights) {
         double[] vector = new double[0];
         for (int row : labelled) {
             if (!cells.isNull(row)) {
@@ -341,7 +372,7 @@ public final class SourceProfile {
                 vector = vector.length == elements.size() ? vector : new double[elements.size()];
                 cells.vector(row, vector);
                 for (int element = 0; element < vector.length; element++) {
-                    elements.get(element).add(vector[element]);
+                    elements.get(element).add(vector[element], weights[row]);
                 }
             }
         }

@@ -55,7 +55,7 @@ public record SplitProfile(SourceProfile trained, SourceProfile heldOut, AlikeRo
     }
 
     public ProfileSize size() {
-        return trained.size().plus(heldOut.size()).plus(new ProfileSize(Map.of(), 0, heldOut.rows() > 0));
+        return trained.size().plus(heldOut.size()).plus(new ProfileSize(Map.of(), 0, heldOut.rows() > 0, false));
     }
 
     /** Its size once it has a page's vectors. The page's terms, which take a bounded multiple of the page, are known only afterwards. */
@@ -63,11 +63,12 @@ public record SplitProfile(SourceProfile trained, SourceProfile heldOut, AlikeRo
         return size().plus(new ProfileSize(
                 trained.lengthsIn(page),
                 0,
-                holdout.isPresent() && trained.roles().hasId()));
+                holdout.isPresent() && trained.roles().hasId(),
+                false));
     }
 
     SourceProfile whole() {
-        if (heldOut.rows() + heldOut.skippedRows() == 0) {
+        if (heldOut.rows() + heldOut.skippedRows() + heldOut.weightlessRows() == 0) {
             return trained;
         }
         SourceProfile whole = SourceProfile.empty(trained.roles());

@@ -1,33 +1,44 @@
 package dev.weft.training.encoding.fit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
-/** The few largest different values among some numbers, and how often each occurs. Neither depends on the numbers' order. */
+/** The few largest different values among some numbers, and how often and with what weight each occurs. None of that depends on the numbers' order. */
 final class Tail {
     /** In descending order. The places that are not yet taken hold negative infinity. */
     private final double[] values;
 
     private final long[] counts;
 
+    @JsonProperty
+    private final Surplus surplus;
+
     /** The last of the values, at hand for the many numbers that are smaller. */
     private double least = Double.NEGATIVE_INFINITY;
 
     Tail(int capacity) {
+        this(capacity, new Surplus());
+    }
+
+    private Tail(int capacity, Surplus surplus) {
+        this.surplus = surplus;
         values = new double[capacity];
         counts = new long[capacity];
         Arrays.fill(values, Double.NEGATIVE_INFINITY);
     }
 
-    void add(double value, long count) {
+    void add(double value, double weight) {
         if (value >= least) {
-            insert(value, count);
+            surplus.add(insert(value, 1), weight);
         }
     }
 
-    private void insert(double value, long count) {
+    /** Returns the value's place. */
+    private int insert(double value, long count) {
         int place = values.length - 1;
         while (place > 0 && values[place - 1] <= value) {
             place--;
@@ -35,17 +46,23 @@ final class Tail {
         if (values[place] != value) {
             System.arraycopy(values, place, values, place + 1, values.length - place - 1);
             System.arraycopy(counts, place, counts, place + 1, values.length - place - 1);
+            surplus.insert(place, values.length);
             values[place] = value + 0.0;
             counts[place] = 0;
             least = values[values.length - 1];
         }
         counts[place] += count;
+        return place;
     }
 
     void add(Tail other) {
-        for (int place = 0; place < other.size(); place++) {
-            add(other.values[place], other.counts[place]);
+        for (int place = 0; place < other.size() && other.values[place] >= least; place++) {
+            surplus.add(insert(other.values[place], other.counts[place]), other.surplus, place);
         }
+    }
+
+    Tail unweighted() {
+        return fromBytes(toBytes(), new Surplus());
     }
 
     int size() {
@@ -62,6 +79,15 @@ final class Tail {
 
     long count(int place) {
         return counts[place];
+    }
+
+    BigDecimal weight(int place) {
+        return surplus.at(place).add(BigDecimal.valueOf(counts[place]));
+    }
+
+    /** The weight of the numbers that are larger than the value at a place. */
+    BigDecimal weightAbove(int place) {
+        return IntStream.range(0, place).mapToObj(this::weight).reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
     /** How many numbers are larger than the value at a place. */
@@ -83,7 +109,7 @@ final class Tail {
         return values[place] - values[inner];
     }
 
-    @JsonValue
+    @JsonProperty("counted")
     byte[] toBytes() {
         ByteBuffer bytes = ByteBuffer.allocate(values.length * (Double.BYTES + Long.BYTES));
         for (int place = 0; place < values.length; place++) {
@@ -92,13 +118,15 @@ final class Tail {
         return bytes.array();
     }
 
-    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    static Tail fromBytes(byte[] array) {
+    @JsonCreator
+    static Tail fromBytes(@JsonProperty("counted") byte[] array, @JsonProperty("surplus") Surplus surplus) {
         ByteBuffer bytes = ByteBuffer.wrap(array);
-        Tail tail = new Tail(array.length / (Double.BYTES + Long.BYTES));
+        Tail tail = new Tail(array.length / (Double.BYTES + Long.BYTES), surplus);
         for (int place = 0; place < tail.values.length; place++) {
-            tail.add(bytes.getDouble(), bytes.getLong());
+            tail.values[place] = bytes.getDouble();
+            tail.counts[place] = bytes.getLong();
         }
+        tail.least = tail.values[tail.values.length - 1];
         return tail;
     }
 }

@@ -6,6 +6,7 @@ import java.math.MathContext;
 /**
  * The numbers of a summary without its wild ones. A few values are wild if a gap parts them from the rest that is large
  * beside both the range of the rest and the spread of its last values. The second condition spares a heavy tail.
+ * Means and deviations go by the numbers' weights, and what is few or rare by their counts. But what holds much of the weight is not wild.
  *
  * @param below how many different values are left out at the lower end
  */
@@ -69,13 +70,20 @@ record TameNumbers(NumberSummary all, int below, int above) {
         long few = Math.max(FEW, all.count() / 1000);
         boolean areStrays = gap > (several ? caution * caution : caution) * tameGap(tail, values)
                 && wild <= Math.min(few, all.count() / 20)
-                && wild * VARYING_FOR_A_STRAY <= varying();
+                && wild * VARYING_FOR_A_STRAY <= varying()
+                && weighsAtMost(tail, values, 20);
         return areStrays
                 || (mayBeCode
                         && values == 1
                         && gap > CODE_GAP_IN_RANGES * range()
                         && wild <= all.count() / 4
-                        && Rarity.isLearnable(varying(), count()));
+                        && Rarity.isLearnable(varying(), count())
+                        && weighsAtMost(tail, values, 4));
+    }
+
+    /** Whether the first values of a tail have no more than one in so many parts of all the weight. */
+    private boolean weighsAtMost(Tail tail, int values, int parts) {
+        return tail.weightAbove(values).multiply(BigDecimal.valueOf(parts)).compareTo(all.sumOfPowers(0)) <= 0;
     }
 
     private double tameGap(Tail tail, int place) {
@@ -126,35 +134,49 @@ record TameNumbers(NumberSummary all, int below, int above) {
         return mode;
     }
 
+    /** All the weight, as a multiple of that which the heaviest of the extreme values leaves. The numbers must vary. */
+    double weightOverVarying() {
+        BigDecimal heaviest = BigDecimal.ZERO;
+        for (int sign : new int[] {-1, 1}) {
+            Tail tail = sign < 0 ? all.lowest() : all.highest();
+            for (int place = 0; place < tail.size(); place++) {
+                double value = sign * tail.value(place);
+                heaviest = value >= min() && value <= max() ? heaviest.max(tail.weight(place)) : heaviest;
+            }
+        }
+        BigDecimal weight = sumOfPowers(0);
+        return Math.min(
+                Double.MAX_VALUE,
+                weight.divide(weight.subtract(heaviest), MathContext.DECIMAL128).doubleValue());
+    }
+
     double mean() {
-        return sumOfPowers(1)
-                .divide(BigDecimal.valueOf(count()), MathContext.DECIMAL128)
-                .doubleValue();
+        return sumOfPowers(1).divide(sumOfPowers(0), MathContext.DECIMAL128).doubleValue();
     }
 
     /** The population's standard deviation. */
     double deviation() {
-        BigDecimal count = BigDecimal.valueOf(count());
+        BigDecimal weight = sumOfPowers(0);
         BigDecimal scatter =
-                sumOfPowers(2).multiply(count).subtract(sumOfPowers(1).pow(2));
-        return Math.sqrt(
-                Math.max(0, scatter.divide(count.pow(2), MathContext.DECIMAL128).doubleValue()));
+                sumOfPowers(2).multiply(weight).subtract(sumOfPowers(1).pow(2));
+        return Math.sqrt(Math.max(
+                0, scatter.divide(weight.pow(2), MathContext.DECIMAL128).doubleValue()));
     }
 
     private BigDecimal sumOfPowers(int power) {
-        BigDecimal sum = (power == 1 ? all.moments().sum() : all.moments().squares()).exact();
+        BigDecimal sum = all.sumOfPowers(power);
         for (int place = 0; place < below; place++) {
             sum = sum.subtract(
-                    times(-all.lowest().value(place), power, all.lowest().count(place)));
+                    times(-all.lowest().value(place), power, all.lowest().weight(place)));
         }
         for (int place = 0; place < above; place++) {
             sum = sum.subtract(
-                    times(all.highest().value(place), power, all.highest().count(place)));
+                    times(all.highest().value(place), power, all.highest().weight(place)));
         }
         return sum;
     }
 
-    private static BigDecimal times(double value, int power, long count) {
-        return new BigDecimal(NumberSummary.inMoments(value)).pow(power).multiply(BigDecimal.valueOf(count));
+    private static BigDecimal times(double value, int power, BigDecimal weight) {
+        return new BigDecimal(NumberSummary.inMoments(value)).pow(power).multiply(weight);
     }
 }

@@ -27,7 +27,7 @@ final class CensusCollector implements ScanCollector {
         return new ScanLane() {
             @Override
             public void add(RowPage page) {
-                counter.add(page);
+                counter.add(page, reader.rowsWithWeight(page));
                 meter.add(
                         page,
                         IntStream.range(0, page.size())

@@ -6,6 +6,7 @@ import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.drift.DriftMeter;
+import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.Shelves.Shelf;
@@ -33,7 +34,7 @@ final class DrawCollector implements ScanCollector {
     private final AtomicLong rowsBefore = new AtomicLong();
     private final AtomicReference<Findings> findings = new AtomicReference<>(Findings.NONE);
     private final KeyCounts keys;
-    private volatile boolean weighs;
+    private final ExactSum weights = new ExactSum();
 
     DrawCollector(SourceScan.Draw draw, Shelves shelves) {
         this.draw = draw;
@@ -58,6 +59,7 @@ final class DrawCollector implements ScanCollector {
         private final RowCounter counter;
         private final DriftMeter meter;
         private final ByteSink payload = new ByteSink();
+        private final ExactSum laneWeights = new ExactSum();
         private final RecordCombiner laneRows;
         private final RecordCombiner laneHashes;
 
@@ -79,7 +81,7 @@ final class DrawCollector implements ScanCollector {
         @Override
         public void add(RowPage page) {
             if (draw.counting()) {
-                counter.add(page);
+                counter.add(page, reader.rowsWithWeight(page));
             }
             int[] usable = new int[page.size()];
             int count = 0;
@@ -91,9 +93,7 @@ final class DrawCollector implements ScanCollector {
             if (draw.counting()) {
                 meter.add(page, Arrays.copyOf(usable, count));
             }
-            if (!weighs && Arrays.stream(usable, 0, count).anyMatch(row -> reader.weighs(page, row))) {
-                weighs = true;
-            }
+            reader.addWeights(page, usable, count, laneWeights);
             if (rows.addAndGet(count) > draw.rowsMax()) {
                 return;
             }
@@ -120,6 +120,9 @@ final class DrawCollector implements ScanCollector {
         public void finish() {
             laneRows.flush();
             laneHashes.flush();
+            synchronized (weights) {
+                weights.add(laneWeights);
+            }
             findings.accumulateAndGet(new Findings(counter.counts(), meter.finish()), Findings::plus);
         }
     }
@@ -133,7 +136,7 @@ final class DrawCollector implements ScanCollector {
                 drawn.bytesBySlot(),
                 hashes.bytesBySlot(),
                 findings.get(),
-                weighs,
+                weights,
                 keys));
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.training.encoding.exact.ExactSum;
+
 /**
  * What one node found in a {@link SourceScan.Draw}. Every row is counted in its home segment.
  *
@@ -8,7 +10,7 @@ package dev.weft.training.input.scan;
  * @param rowsInside those in the window, which take {@code segmentBytes} in each of its segments
  * @param hashBytes the size of each bucket of hashes
  * @param findings of all rows, if the draw is counting
- * @param weighs whether any of the rows that can be trained on counts in a loss
+ * @param weights of all rows that can be trained on
  */
 public record DrawResult(
         long rows,
@@ -17,5 +19,5 @@ public record DrawResult(
         long[] segmentBytes,
         long[] hashBytes,
         Findings findings,
-        boolean weighs,
+        ExactSum weights,
         KeyCounts keys) {}

@@ -3,23 +3,30 @@ package dev.weft.training.input.scan;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.LabelEncoder;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.exact.ExactSum;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Reads rows as training examples. It is not thread-safe. */
 public final class ExampleReader {
     private final ExampleWriter examples;
     private final Optional<LabelEncoder> labels;
+    private final boolean weighted;
     private final int idColumn;
     private final Optional<HoldoutSides> holdout;
 
     ExampleReader(Encoding encoding, List<SourceColumn> columns) {
         examples = new ExampleWriter(encoding, columns);
         labels = encoding.target().map(target -> new LabelEncoder(target, columns));
+        weighted = encoding.sampleWeight().isPresent()
+                || (encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
+                        && classes.weights().stream().anyMatch(weight -> weight != 1));
         idColumn = encoding.id()
                 .map(id -> SourceColumn.positionOf(id.column(), columns))
                 .orElse(-1);
@@ -40,8 +47,22 @@ public final class ExampleReader {
                 && (holdout.isEmpty() || holdout.get().holdsOut(rowPage, row));
     }
 
-    boolean weighs(RowPage rowPage, int row) {
-        return examples.weighs(rowPage, row, label(rowPage, row));
+    /** The rows that count at all, with or without a label. */
+    int[] rowsWithWeight(RowPage rowPage) {
+        return IntStream.range(0, rowPage.size())
+                .filter(row -> !examples.isWeightless(rowPage, row))
+                .toArray();
+    }
+
+    /** Adds the weights of the first so many of some usable rows. */
+    void addWeights(RowPage rowPage, int[] rows, int count, ExactSum into) {
+        if (!weighted) {
+            into.add(count);
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            into.add(examples.weight(rowPage, rows[index], label(rowPage, rows[index])));
+        }
     }
 
     /** Counts the keys of the first so many of some rows. */
@@ -67,7 +88,11 @@ public final class ExampleReader {
         }
     }
 
+    /** A row of weight 0 has none, whatever stands in its column. */
     double label(RowPage rowPage, int row) {
+        if (examples.isWeightless(rowPage, row)) {
+            return Double.NaN;
+        }
         return labels.isPresent() ? labels.get().encode(rowPage, row) : 0;
     }
 }

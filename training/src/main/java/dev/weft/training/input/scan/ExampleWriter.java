@@ -26,10 +26,8 @@ final class ExampleWriter {
         void write(Cells cells, int row, ByteSink out);
     }
 
-    /** A float holds the sum of any batch of such weights, and a loss is divided by no less than the smaller. */
+    /** A float holds the sum of any batch of such weights. */
     private static final double WEIGHT_MAX = 0x1p104;
-
-    private static final double WEIGHT_MIN = 1e-37;
 
     private final Optional<PredictionTarget> target;
     private final boolean classified;
@@ -69,9 +67,13 @@ final class ExampleWriter {
         }
     }
 
-    /** Whether a row with a known label counts in a loss. */
-    boolean weighs(RowPage page, int row, double label) {
-        return weights.map(own -> own.of(page, row)).orElse(1f) * classWeight(label) >= WEIGHT_MIN;
+    boolean isWeightless(RowPage page, int row) {
+        return weights.isPresent() && weights.get().isZero(page, row);
+    }
+
+    /** A row's own weight times that of its class. */
+    double weight(RowPage page, int row, double label) {
+        return (weights.isPresent() ? weights.get().of(page, row) : 1) * classWeight(label);
     }
 
     private double classWeight(double label) {

@@ -16,8 +16,9 @@ import java.util.Objects;
  * How spooled examples become the matrices of a batch.
  *
  * @param classWeights one for each class, or none if the model does not classify
+ * @param meanWeight of all rows that the job can train on
  */
-record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeights) {
+record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeights, double meanWeight) {
     /** Fills one row of a matrix from an example. */
     interface RowFiller {
         void fill(int row, ByteCursor example, long draw);
@@ -27,11 +28,15 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
         List<Double> weights = spec.encoding().target().orElse(null) instanceof PredictionTarget.Classes classes
                 ? classes.weights()
                 : List.of();
-        return new BatchShape(spec.batchSize(), ExampleFormat.of(spec.encoding()), weights);
+        return new BatchShape(spec.batchSize(), ExampleFormat.of(spec.encoding()), weights, 1);
     }
 
     BatchShape ofSize(int rows) {
-        return new BatchShape(rows, examples, classWeights);
+        return new BatchShape(rows, examples, classWeights, meanWeight);
+    }
+
+    BatchShape ofMeanWeight(double mean) {
+        return new BatchShape(batchSize, examples, classWeights, mean);
     }
 
     /** The position of an iteration's first example in the endless order. */
@@ -45,6 +50,9 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
             case FEATURES -> featureFiller(cols, into);
             case LABELS -> labelFiller(cols, into);
             case WEIGHTS -> (row, example, _) -> into.set(row, 0, examples.readWeight(example, classWeights));
+            case RELATIVE_WEIGHTS ->
+                (row, example, _) ->
+                        into.set(row, 0, (float) (examples.readWeight(example, classWeights) / meanWeight));
         };
     }
 

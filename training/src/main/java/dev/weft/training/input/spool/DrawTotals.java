@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.DrawResult;
@@ -25,7 +26,7 @@ final class DrawTotals {
     private long rowsInside;
     private Tally repeats = Tally.NONE;
     private Findings findings = Findings.NONE;
-    private boolean weighs;
+    private final ExactSum weights = new ExactSum();
     private final KeyCounts keys;
 
     DrawTotals(SourceScan.Draw draw) {
@@ -43,7 +44,7 @@ final class DrawTotals {
     void add(String node, DrawResult result) {
         rows += result.rows();
         findings = findings.plus(result.findings());
-        weighs |= result.weighs();
+        weights.add(result.weights());
         keys.add(result.keys());
         rowsBefore += result.rowsBefore();
         rowsInside += result.rowsInside();
@@ -73,8 +74,9 @@ final class DrawTotals {
         return keys;
     }
 
-    boolean weighs() {
-        return weighs;
+    /** Of all the source's rows that can be trained on, and so the same for every window. */
+    double meanWeight() {
+        return weights.dividedBy(rows);
     }
 
     Tally repeats() {

@@ -37,6 +37,9 @@ final class SourceSampler {
     /** How much of a guessed number of rows may be wrong without costing a scan. */
     private static final double GUESS_ERROR = 0.01;
 
+    /** A float has few digits of a smaller weight. */
+    private static final double MEAN_WEIGHT_MIN = 1e-37;
+
     private static final int SEGMENTS_MAX = 4096;
 
     /** Buckets are small enough to keep many cores busy, and few enough for every node to ask every other for each. */
@@ -139,8 +142,9 @@ final class SourceSampler {
             scan.forEachReport(DrawResult.class, totals::add);
             boolean guessed = !rowsCounted;
             learnRows(totals.rows());
+            shape = shape.ofMeanWeight(totals.meanWeight());
             if (draw.counting()) {
-                if (!totals.weighs()) {
+                if (shape.meanWeight() < MEAN_WEIGHT_MIN) {
                     throw new FeedException(
                             "Every row to train on has a weight of 0, or one too small to count; mend the weights, or REFIT the model to their new size");
                 }
@@ -218,7 +222,8 @@ final class SourceSampler {
 
     private void learnRows(long counted) {
         if (counted == 0) {
-            throw new FeedException("The model's source is empty: its query returns no row with a known label");
+            throw new FeedException("The model's source is empty: its query returns no row with a known label"
+                    + (spec.encoding().sampleWeight().isPresent() ? ", except with a weight of 0" : ""));
         }
         if (rowsCounted && counted != rows) {
             throw new FeedException(

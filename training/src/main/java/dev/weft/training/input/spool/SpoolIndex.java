@@ -31,7 +31,7 @@ record SpoolIndex(
         long[] starts,
         List<SpoolPiece> pieces,
         Optional<Keys> keys) {
-    static final int FORMAT = 4;
+    static final int FORMAT = 5;
 
     /** The file of the whole source's {@link dev.weft.training.input.scan.KeyCounts}. */
     record Keys(List<Integer> sizes, FileRef file) {}

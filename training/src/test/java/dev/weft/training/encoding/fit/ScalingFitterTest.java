@@ -3,6 +3,7 @@ package dev.weft.training.encoding.fit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Lists;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.SourceColumn;
@@ -35,6 +36,41 @@ final class ScalingFitterTest {
     @Test
     void aCodeForMissingIsWildEvenInManyRows() {
         assertThat(fit(row -> row % 5 == 0 ? 999_999 : row % 101).scale()).isCloseTo(29.1, within(0.2));
+    }
+
+    @Test
+    void aWeightCountsAsCopiesInAnyPartsAndAnyUnits() {
+        var random = new Random(1);
+        NumberSummary copies = NumberSummary.ofColumn();
+        List<double[]> rows = new ArrayList<>();
+        for (int row = 0; row < 2000; row++) {
+            double value = row < 2 ? 1e9 : random.nextInt(300);
+            int weight = value > 0 ? 1 + random.nextInt(3) : 100_000;
+            IntStream.range(0, weight).forEach(_ -> copies.add(value));
+            rows.add(new double[] {value, weight});
+        }
+        Scaling expected = DOUBLES.standard(copies, copies.count());
+        assertThat(expected.covers(1e9)).isFalse();
+        for (int exponent : new int[] {0, -1040, 1000}) {
+            Collections.shuffle(rows, random);
+            NumberSummary whole = NumberSummary.ofColumn();
+            for (List<double[]> some : Lists.partition(rows, 300)) {
+                NumberSummary part = NumberSummary.ofColumn();
+                some.forEach(row -> part.add(row[0], Math.scalb(row[1], exponent)));
+                whole.add(Json.read(Json.toBytes(part), NumberSummary.class));
+            }
+            Scaling weighted = DOUBLES.standard(whole, rows.size());
+            assertThat(weighted.mean()).isEqualTo(expected.mean());
+            assertThat(weighted.scale()).isEqualTo(expected.scale());
+        }
+    }
+
+    @Test
+    void oneRowThatHoldsMuchOfTheWeightIsNotWild() {
+        NumberSummary labels = summary(ROWS, row -> 1e6 + row % 10);
+        labels.add(0, ROWS);
+        assertThat(DOUBLES.ofLabel(labels).covers(0)).isTrue();
+        assertThat(DOUBLES.standard(labels, ROWS + 1).mean()).isCloseTo(5e5, within(5.0));
     }
 
     @Test

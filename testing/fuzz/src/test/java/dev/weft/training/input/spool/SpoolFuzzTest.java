@@ -58,7 +58,8 @@ final class SpoolFuzzTest {
                                     0,
                                     0)),
                     List.of()),
-            List.of(1.0, 2.0));
+            List.of(1.0, 2.0),
+            1.5);
 
     @Test
     void records() throws Exception {

@@ -1,0 +1,39 @@
+# Rows that count more than once
+
+## The problem
+
+Each batch's loss was divided by that batch's own weights, as PyTorch's weighted cross-entropy is. The mean of such ratios is not the ratio of the means: a heavy row can count for one batch at most.
+Rows grouped with `count(*)` as their weight predicted 48.3 where the same rows ungrouped gave 15.0, and a balanced rare class got 0.19 for 0.47. The held-out loss was the true weighted one, so training minimised another loss than was judged.
+Fitting ignored weights too. A placeholder of -9999 in rows of weight 0 set the label's scale, and took R² from 1.00 to -43.
+
+## The divisor
+
+| Option | Outcome |
+|---|---|
+| Larger batches | About right with 8,192 rows for that class, and wrong again for a rarer one |
+| The mean weight at `CREATE MODEL`, stored in the encoding | Unbiased, but old encodings lack it, and weights that grow from night to night would change the rate of SGD and what `clip_norm` means. Not built |
+| A running mean, as state of the program | Biased at first, and one more table in every version. Not built |
+| Divide `class_weights[i]` itself | A program of one's own may count with it, and would get other counts. Not built |
+| **The mean over the job's rows, in a second table** | 14.1 for 15.0, and 0.47 for 0.47, after 2,000 iterations |
+
+Every scan for a job's rows already passes all of them, so it adds their weights exactly. The mean is then the same for every window, layout and attempt, and for all trials of a search. It travels in the spool's index.
+`relative_weights[i]` is a row's weight over that mean, and the loss is `mean(losses * relative_weights[i])`, which also saves a sum over the whole batch. A program that has its own table of that name keeps it.
+Whoever draws rows with other chances than equal ones has one thing to do: divide this table by a row's relative chance.
+
+The migration gives stored networks with weights today's text. Their versions keep the text that made them.
+
+## Fitting
+
+Means and deviations are weighted: of numbers, elements, terms' amounts and the label, and the waves that stand in for a missing date. The sums stay exact, so grouped rows give the very bits of the ungrouped ones.
+`Surplus` holds only what the weights add beyond 1, so a source without weights does no more arithmetic, and gets the encoding that it got before.
+
+- Rarity, bins and what is "a few" count rows, since a network learns from rows. But a value with over a twentieth of the weight is no stray: the one row of all the zeros would otherwise be skipped as a wild label.
+- `class_weights` do not enter the fit. They say what a mistake costs, and not how many rows there are.
+- `drift` compares rows with rows, since its input may have no weights. So what it compares with is not weighted.
+- A row of weight 0 is left out of the fit, the batches, the holdout and the job's counts. Kept, its placeholder would lie beyond the label's bounds, and count as a skipped row, which withholds a night.
+  We first left its class out too, and a script's third probability vanished. Clients take those by position, so the class stays.
+
+## What is left
+
+A row that holds most of the weight comes once in a pass, so the gradient is right only on average, and the training loss jumps about. On the seeded problems of `KnownAnswersTest` the worst cell missed by up to 5 in a deviation of 31.
+`clip_norm` cuts exactly those batches, and so brings the bias back. Dealing a heavy row as several lighter copies would cure both.
