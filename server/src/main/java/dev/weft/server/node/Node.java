@@ -131,6 +131,7 @@ final class Node implements AutoCloseable {
         scorers.limitBy(engine.cpuQuota());
         FullHeapExit.firstTry(engine::stopClients);
         own(SteadyHeap.start());
+        own(DirectGarbage.start());
         if (cluster.self().gateway()) {
             own(AgeKeeper.start(cluster.catalog(), cluster.clock(), retention));
             own(HistoryKeeper.start(cluster, store, retention));

@@ -4,17 +4,20 @@ import dev.weft.language.KeyBuckets;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 
-/** Reads the rows that count in a {@link StoredRun}, several pages at a time. */
+/**
+ * Reads the rows that count in a {@link StoredRun}, several pages at a time. The pages lie on the heap, since a cursor may be
+ * abandoned anywhere, and the collector is in no hurry to free native memory.
+ */
 final class RunCursor implements RowCursor {
     private static final long READ_BYTES = 512 << 10;
 
     private final Store store;
     private final StoredRun run;
     private final int pagesPerRead;
+    private final Matrix current;
     private MemorySegment buffer;
     private Span buffered = Span.of(0);
     private long pageStart;
@@ -26,13 +29,14 @@ final class RunCursor implements RowCursor {
         this.store = store;
         this.run = run;
         this.pagesPerRead = Math.clamp(READ_BYTES / (StoredRun.PAGE_ROWS * run.rowBytes()), 1, run.pages());
+        this.current = Matrix.zeros(1, run.width());
     }
 
     @Override
     public boolean next() {
         if (buffer == null) {
             Objects.checkFromToIndex(0, run.positionOf(run.pages()), run.file().size());
-            buffer = Arena.ofAuto().allocate(run.positionOf(pagesPerRead), Long.BYTES);
+            buffer = MemorySegment.ofArray(new byte[Math.toIntExact(run.positionOf(pagesPerRead))]);
             if (run.buckets().from() > run.written().from()) {
                 page = Math.max(
                         0,
@@ -57,7 +61,8 @@ final class RunCursor implements RowCursor {
     @Override
     public Matrix row() {
         long start = pageStart + (long) run.rowsOf(page) * Long.BYTES + (long) row * run.width() * Float.BYTES;
-        return new Matrix(buffer.asSlice(start), 1, run.width(), run.width());
+        MemorySegment.copy(buffer, start, current.data(), 0, (long) run.width() * Float.BYTES);
+        return current;
     }
 
     private boolean advance() {

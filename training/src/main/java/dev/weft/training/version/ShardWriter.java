@@ -80,6 +80,12 @@ public final class ShardWriter {
 
     /** Returns once every copy is synced. */
     public Written write(FrozenRows changes, Lease lease) {
+        try (Arena arena = Arena.ofConfined()) {
+            return write(changes, lease, arena);
+        }
+    }
+
+    private Written write(FrozenRows changes, Lease lease, Arena arena) {
         Map<FileRef, Integer> copies = new HashMap<>();
         if (!runs.isEmpty()) {
             copies.putAll(FileCopies.count(
@@ -87,13 +93,13 @@ public final class ShardWriter {
         }
         int merged = mergedRuns(changes.changedKeys().length, copies);
         List<StoredRun> next = new ArrayList<>(runs.subList(merged, runs.size()));
-        List<RowCursor> sources = new ArrayList<>(List.of(new Changes(changes)));
+        List<RowCursor> sources = new ArrayList<>(List.of(new Changes(changes, arena)));
         runs.subList(0, merged).forEach(run -> sources.add(new RunCursor(store, run)));
         rowFingerprints -= changes.replacedFingerprint();
         RowCursor rows = RowCursor.latestOf(sources);
         if (rows.next()) {
             try (FileWriter file = store.create(lease, PLACEMENT)) {
-                long count = writePages(rows, file);
+                long count = writePages(rows, file, arena);
                 StoredFile stored = file.finish();
                 long generation = runs.isEmpty() ? 0 : runs.getFirst().generation() + 1;
                 next.addFirst(new StoredRun(stored.ref(), count, table.width(), buckets, buckets, generation));
@@ -137,24 +143,22 @@ public final class ShardWriter {
     }
 
     /** Writes all of a cursor's rows as pages, and returns how many there were. The cursor must be at its first row. */
-    private long writePages(RowCursor rows, FileWriter file) {
+    private long writePages(RowCursor rows, FileWriter file, Arena arena) {
         long rowBytes = (long) table.width() * Float.BYTES;
         LongStream.Builder firstKeys = LongStream.builder();
         long count = 0;
-        try (Arena arena = Arena.ofConfined()) {
-            long keyBytes = StoredRun.PAGE_ROWS * Long.BYTES;
-            MemorySegment page = arena.allocate(keyBytes + StoredRun.PAGE_ROWS * rowBytes, Matrix.ALIGNMENT);
-            for (boolean more = true; more; ) {
-                firstKeys.add(rows.key());
-                int filled = 0;
-                for (; more && filled < StoredRun.PAGE_ROWS; more = rows.next(), filled++) {
-                    page.setAtIndex(StoredRun.KEY, filled, rows.key());
-                    MemorySegment.copy(rows.row().data(), 0, page, keyBytes + filled * rowBytes, rowBytes);
-                }
-                MemorySegment.copy(page, keyBytes, page, (long) filled * Long.BYTES, filled * rowBytes);
-                file.write(page.asSlice(0, filled * (Long.BYTES + rowBytes)));
-                count += filled;
+        long keyBytes = StoredRun.PAGE_ROWS * Long.BYTES;
+        MemorySegment page = arena.allocate(keyBytes + StoredRun.PAGE_ROWS * rowBytes, Matrix.ALIGNMENT);
+        for (boolean more = true; more; ) {
+            firstKeys.add(rows.key());
+            int filled = 0;
+            for (; more && filled < StoredRun.PAGE_ROWS; more = rows.next(), filled++) {
+                page.setAtIndex(StoredRun.KEY, filled, rows.key());
+                MemorySegment.copy(rows.row().data(), 0, page, keyBytes + filled * rowBytes, rowBytes);
             }
+            MemorySegment.copy(page, keyBytes, page, (long) filled * Long.BYTES, filled * rowBytes);
+            file.write(page.asSlice(0, filled * (Long.BYTES + rowBytes)));
+            count += filled;
         }
         long[] keys = firstKeys.build().toArray();
         ByteBuffer bytes = ByteBuffer.allocate(keys.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
@@ -167,11 +171,12 @@ public final class ShardWriter {
     private final class Changes implements RowCursor {
         private final FrozenRows frozen;
         private final long[] keys;
-        private final Matrix page = Matrix.zeros(StoredRun.PAGE_ROWS, table.width());
+        private final Matrix page;
         private int index = -1;
         private Matrix row;
 
-        Changes(FrozenRows frozen) {
+        Changes(FrozenRows frozen, Arena arena) {
+            this.page = Matrix.allocate(arena, StoredRun.PAGE_ROWS, table.width());
             this.frozen = frozen;
             this.keys = frozen.changedKeys();
         }

@@ -19,6 +19,8 @@ import dev.weft.tensor.Span;
 import dev.weft.testkit.MemoryCluster;
 import dev.weft.training.encoding.KeyEncoder;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,6 +115,29 @@ final class ShardWriterTest {
             assertThat(runs).hasSizeLessThanOrEqualTo(7).endsWith(large);
         }
         assertThat(rowsWritten).isLessThan(6 * 64 * 100);
+    }
+
+    @Test
+    void openCursorsHoldNextToNoNativeMemory() {
+        List<ShardWriter> writers = List.of(new ShardWriter(store, TABLE, KeyBuckets.ALL));
+        StoredShard shard =
+                write(writers, LongStream.range(0, 50_000)).getFirst().shard();
+        long before = directBytes();
+
+        List<RowCursor> cursors = Stream.generate(() -> shard.rows(store, KeyBuckets.ALL))
+                .limit(100)
+                .toList();
+
+        assertThat(cursors).allMatch(RowCursor::next);
+        assertThat(directBytes() - before).isLessThan(5 << 20);
+        assertThat(cursors).allMatch(cursor -> cursor.key() == expected.firstKey());
+    }
+
+    private static long directBytes() {
+        return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                .sum();
     }
 
     @Test

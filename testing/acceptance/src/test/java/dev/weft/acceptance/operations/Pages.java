@@ -2,6 +2,7 @@ package dev.weft.acceptance.operations;
 
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalNode;
+import dev.weft.harness.Metrics;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,12 +28,7 @@ public final class Pages {
     }
 
     /** A metric's values, whatever their labels. */
-    public static List<Double> metric(LocalNode node, String name) throws IOException, InterruptedException {
-        return get(node, "/metrics")
-                .body()
-                .lines()
-                .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-                .map(line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1)))
-                .toList();
+    public static List<Double> metric(LocalNode node, String name) {
+        return Metrics.of(node, Await.PATIENCE).values(name);
     }
 }

@@ -6,6 +6,7 @@ import dev.weft.bench.workload.Freight;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
+import dev.weft.harness.Metrics;
 import dev.weft.harness.Sql;
 import dev.weft.store.FileRef;
 import java.io.UncheckedIOException;
@@ -65,7 +66,7 @@ public final class Night implements Callable<Integer> {
     private static final Pattern THIRD_COPY =
             Pattern.compile("Version (\\d+) of model 'freight' has three copies, after (\\d+) ms");
 
-    /** What counts as flat, for a node's resident memory and for the disk space that the clients' statements do not explain. */
+    /** What counts as flat, for a node's resident memory, live heap and direct buffers, and for the disk space that the clients' statements do not explain. */
     private static final double KILOBYTES_A_MINUTE_MAX = 500;
 
     /** What counts as flat for threads and open files, as a share of their early number. */
@@ -85,6 +86,9 @@ public final class Night implements Callable<Integer> {
 
     @Option(names = "--memory", description = "Of each of the four nodes.")
     String memory = "3G";
+
+    @Option(names = "--threads", description = "Of each node. From three on, it has a large node's collector.")
+    int threads = 1;
 
     @Option(
             names = "--millions",
@@ -116,7 +120,7 @@ public final class Night implements Callable<Integer> {
         figures.put("seed", seed);
         try (QuietRun quiet = new QuietRun(quietCores, sql -> prepare(sql, freight));
                 LocalCluster cluster = LocalCluster.of(NODES)
-                        .threads(1)
+                        .threads(threads)
                         .memory(memory)
                         .options("--retention", "1d")
                         .start()) {
@@ -150,12 +154,12 @@ public final class Night implements Callable<Integer> {
             sql.execute("TRAIN MODEL freight TO VERSION 1");
             lastSeen = Bits.latest(sql);
             try (SteadyLoad load = new SteadyLoad(sql, gateways, CLIENTS, SHOP_SCALE, "freight", seed);
-                    ExecutorService threads = Executors.newCachedThreadPool()) {
+                    ExecutorService tasks = Executors.newCachedThreadPool()) {
                 Instant end = Instant.now().plus(Duration.ofMinutes(minutes));
                 sql.execute("TRAIN MODEL freight FOR INTERVAL '%d' MINUTE WITH (wait = false)".formatted(minutes));
-                Future<List<String>> faults = threads.submit(() -> disturb(cluster, end));
-                Future<?> analysts = threads.submit(() -> load.run(rate, 60 * minutes));
-                Future<?> comparisons = threads.submit(() -> follow(quiet, end));
+                Future<List<String>> faults = tasks.submit(() -> disturb(cluster, end));
+                Future<?> analysts = tasks.submit(() -> load.run(rate, 60 * minutes));
+                Future<?> comparisons = tasks.submit(() -> follow(quiet, end));
                 for (Instant next = Instant.now(); next.isBefore(end); next = next.plus(READING_INTERVAL)) {
                     sleepUntil(next);
                     readResources(cluster);
@@ -226,12 +230,21 @@ public final class Night implements Callable<Integer> {
                     read(node, "threads", LocalNode::threads),
                     read(node, "open_files", LocalNode::openFiles),
                     read(node, "disk_kilobytes", _ -> disk.all()) / 1000);
+            if (Faults.survives(node)) {
+                readMemoryParts(node);
+            }
         }
         gauges.add("disk_kilobytes", allDisks.all());
         gauges.add("catalog_kilobytes", allDisks.catalog());
         gauges.add("catalog_entries", allDisks.catalogEntries());
         gauges.add("audit_kilobytes", allDisks.audit());
         gauges.add("beside_logs_kilobytes", allDisks.besideTheLogs());
+    }
+
+    private void readMemoryParts(LocalNode node) {
+        for (MemoryPart part : MemoryPart.values()) {
+            read(node, part.gauge(), each -> part.kilobytesIn(Metrics.of(each, Await.PATIENCE)));
+        }
     }
 
     /** A node that is down reads as 0. */
@@ -277,12 +290,11 @@ public final class Night implements Callable<Integer> {
         }
         figures.put("medians_of_second_and_last_quarter", growth);
         for (LocalNode node : cluster.nodes().stream().filter(Faults::survives).toList()) {
-            double memoryRate = gauges.growth(node + ".resident_kilobytes") / minutesApart;
-            judge(
-                    memoryRate <= KILOBYTES_A_MINUTE_MAX,
-                    "%s's resident memory grew by %.0f kB a minute",
-                    node,
-                    memoryRate);
+            for (String gauge :
+                    List.of("resident_kilobytes", MemoryPart.LIVE_HEAP.gauge(), MemoryPart.DIRECT_BUFFERS.gauge())) {
+                double memoryRate = gauges.growth(node + "." + gauge) / minutesApart;
+                judge(memoryRate <= KILOBYTES_A_MINUTE_MAX, "%s.%s grew by %.0f a minute", node, gauge, memoryRate);
+            }
             for (String name : List.of(node + ".threads", node + ".open_files")) {
                 judge(
                         gauges.growth(name) <= COUNT_GROWTH_MAX * gauges.early(name),
