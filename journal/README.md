@@ -136,6 +136,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Integers on the wire](integers-on-the-wire.md) | A grid that needs no state, Rice's code, and how coarse a sum may be |
 | [8-bit training on real machines](eight-bits-on-real-machines.md) | What 100 nodes gained |
 | [400 and 1,000 nodes](four-hundred-and-a-thousand.md) | What the main job does at full size |
+| [Where the time goes](where-the-time-goes.md) | Each phase of the main job on 400 nodes, beside its limit, with its tail and what the nodes waited for |
 | [The user's own night](the-users-night.md) | What 400 nodes of four cores learn with the defaults, and what analysts wait meanwhile |
 | [The suite](testing.md) | How the tests run, and the reviews of changed fault tests |
 
