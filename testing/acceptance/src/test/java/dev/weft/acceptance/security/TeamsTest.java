@@ -59,9 +59,20 @@ final class TeamsTest {
         Sql second = user("joe");
         admin.run("GRANT CREATE ON SCHEMA office TO joe");
         second.run("CREATE TABLE office.pay AS SELECT 7000 amount");
+        run(
+                admin,
+                "CREATE ROLE clerks",
+                "GRANT clerks TO joe",
+                "CREATE TABLE office.t AS " + ROWS,
+                model("filed", "office.t"),
+                "GRANT SELECT, INSPECT ON MODEL filed TO sue",
+                "GRANT SELECT ON office.t TO clerks",
+                "ALTER MODEL filed SET AUTHORIZATION clerks");
         weft("backup", "newer");
-        admin.run("DROP SCHEMA office CASCADE");
+        run(admin, "DROP MODEL filed", "DROP SCHEMA office CASCADE");
         weft("restore", "newer");
+        run(second, "TRAIN MODEL filed FOR 1 ITERATION", "ALTER MODEL filed SET (keep_versions = 2)");
+        sue.run("TABLE filed.inputs");
 
         assertThat(weft("restore", "older", "--table=office.report")).contains("'joe', has no account here");
         admin.run("GRANT SELECT ON office.report TO sue");
@@ -350,6 +361,12 @@ final class TeamsTest {
         denied(rex, looks);
         pia.run("GRANT INSPECT ON MODEL churn TO rex");
         run(pia, night);
+        run(rex, looks);
+        run(
+                admin,
+                "CREATE ROLE marts",
+                "ALTER TABLE mart.t SET AUTHORIZATION marts",
+                "TRAIN MODEL churn FOR 1 ITERATION");
         run(rex, looks);
 
         run(admin, "CREATE TABLE borrowed AS " + ROWS, "GRANT SELECT ON borrowed TO pia");

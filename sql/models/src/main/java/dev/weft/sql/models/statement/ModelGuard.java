@@ -25,8 +25,8 @@ record ModelGuard(Access access) {
         return ModelRef.to(Models.get(context.scope().snapshot(), model));
     }
 
-    boolean seesSourceOf(String model, StatementScope scope) {
-        return !access.enforced() || access.permissions(scope).seesSourceOf(Models.get(scope.snapshot(), model));
+    boolean seesInputsOf(String model, StatementScope scope) {
+        return !access.enforced() || access.permissions(scope).seesInputsOf(Models.get(scope.snapshot(), model));
     }
 
     boolean seesTablesOf(Model model, StatementScope scope) {

@@ -64,7 +64,7 @@ final class TrainingStatements {
 
     List<List<Object>> train(ModelStatement.Train train, Context context) throws InterruptedException {
         boolean wait = new OptionValues(train.options(), OPTIONS).flag("wait").orElse(true);
-        boolean seesSource = guard.seesSourceOf(train.model(), context.scope());
+        boolean seesInputs = guard.seesInputsOf(train.model(), context.scope());
         TrainingService.Receipt receipt = train.search().isPresent()
                 ? search(train, context)
                 : submit(ModelGuard.checked(train.model(), context), orderOf(train, context, trainingService.now()));
@@ -72,7 +72,7 @@ final class TrainingStatements {
                 switch (receipt) {
                     case TrainingService.AlreadyThere(var latest) -> nothingDone(train.model(), Optional.of(latest));
                     case TrainingService.Accepted(var job) ->
-                        wait ? outcomeOf(awaitSuccess(job), seesSource) : underWay(job);
+                        wait ? outcomeOf(awaitSuccess(job), seesInputs) : underWay(job);
                 });
     }
 
@@ -117,10 +117,10 @@ final class TrainingStatements {
     /** Stopping a model that is not being trained does nothing, since its job may have ended a moment ago. */
     List<List<Object>> stop(ModelStatement.StopTraining stop, Context context) throws InterruptedException {
         Model model = Models.get(context.scope().snapshot(), stop.model());
-        boolean seesSource = guard.seesSourceOf(stop.model(), context.scope());
+        boolean seesInputs = guard.seesInputsOf(stop.model(), context.scope());
         Optional<Job> job = trainingService.stop(ModelRef.to(model));
         if (job.isPresent()) {
-            return List.of(outcomeOf(awaitSuccess(job.get()), seesSource));
+            return List.of(outcomeOf(awaitSuccess(job.get()), seesInputs));
         }
         return List.of(nothingDone(model.name(), Versions.latest(context.scope().snapshot(), model)));
     }
@@ -166,7 +166,7 @@ final class TrainingStatements {
         return job;
     }
 
-    private static List<Object> outcomeOf(Job job, boolean seesSource) {
+    private static List<Object> outcomeOf(Job job, boolean seesInputs) {
         Job.Ending ending = job.ending().orElseThrow();
         long iterations = job.iterations();
         double seconds = Math.max(
@@ -174,7 +174,7 @@ final class TrainingStatements {
                         Duration.between(job.terms().startedAt(), ending.at()).toMillis())
                 / 1e3;
         double rate = iterations * job.terms().batchSize() / seconds;
-        return row(job.terms().model(), ending.version(), iterations, seconds, rate, Optional.of(job), seesSource);
+        return row(job.terms().model(), ending.version(), iterations, seconds, rate, Optional.of(job), seesInputs);
     }
 
     private static List<Object> underWay(Job job) {
@@ -192,7 +192,7 @@ final class TrainingStatements {
             Double seconds,
             Double rate,
             Optional<Job> job,
-            boolean seesSource) {
+            boolean seesInputs) {
         Optional<Job.Ending> ending = job.flatMap(Job::ending);
         List<Object> row = Arrays.asList(
                 model,
@@ -210,6 +210,6 @@ final class TrainingStatements {
                 version.map(Version::stoppedEarly).orElse(null),
                 version.flatMap(last -> last.madeFrom(model, Version.Origin.Kind.COPIED))
                         .orElse(null));
-        return SourceCounts.after(row, job, _ -> seesSource);
+        return SourceCounts.after(row, job, _ -> seesInputs);
     }
 }

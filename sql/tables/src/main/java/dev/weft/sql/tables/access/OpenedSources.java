@@ -10,6 +10,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.Provenance;
 import dev.weft.training.source.Reading;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -52,10 +53,14 @@ final class OpenedSources {
     static boolean cover(Rights rights, Set<String> names, Provenance provenance) {
         Set<String> marks = names.stream()
                 .flatMap(name -> rights.opened().getOrDefault(name, Set.of()).stream())
-                .collect(Collectors.toSet());
-        return provenance.readings().stream()
-                .allMatch(reading -> marks.contains(lineageMark(reading))
-                        || placeMark(reading).filter(marks::contains).isPresent());
+                .collect(Collectors.toCollection(HashSet::new));
+        // A later table that was covered by its place stays so when it is renamed or handed over.
+        provenance.readings().stream()
+                .filter(reading -> placeMark(reading).filter(marks::contains).isPresent())
+                .map(OpenedSources::lineageMark)
+                .toList()
+                .forEach(marks::add);
+        return provenance.readings().stream().map(OpenedSources::lineageMark).allMatch(marks::contains);
     }
 
     /** What is gone goes by who owned it when it was read. */
