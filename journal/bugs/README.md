@@ -766,6 +766,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| HANG | [A restart threw a job's sampling away, so under a rolling restart it never ended](restart-threw-the-sampling-away.md) | B201, B202 | fixed |
 | LOSS | [A stopped search committed a version with one copy, or threw its trials away](stopped-search-committed-one-copy.md) | X3, X10 | fixed |
 | WRONG | [The progress line and `system.jobs` could pair an iteration with the loss of another](progress-paired-an-iteration-with-another-loss.md) |  | fixed |
 | WRONG | [While the largest node was down, a search failed its best trial and a schedule skipped its run](absent-node-made-a-model-too-large.md) | X1 | fixed |
@@ -900,3 +901,4 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The kernels' warm-up left out transposed 8-bit operands, and its test failed now and then](warm-up-left-out-transposed-integers.md) |  | fixed |
 | PROMISE | [A warning of the JVM spoilt a command's output](warning-of-the-jvm-spoilt-a-commands-output.md) |  | fixed |
 | PROMISE | [Workers kept 10,000 compiled expressions, where gateways kept 1,000](workers-kept-ten-times-the-classes.md) | H15 | fixed |
+| PROMISE | [The search for repeated rows grew with the square of the source](search-for-repeats-was-quadratic.md) | B204 | fixed |

@@ -110,8 +110,6 @@ SELECT * FROM TABLE(training_batch('enc_raw', 1));
 > ERROR: Model 'enc_raw' has no id option, so its batches cannot be listed
 SELECT * FROM TABLE(feed_scan('guess', TABLE(parcels)));
 > ERROR: feed_scan is for the database's own use
-SELECT * FROM TABLE(feed_hashes('guess', TABLE(parcels)));
-> ERROR: feed_hashes is for the database's own use
 SELECT * FROM TABLE(feed_repeats('guess', TABLE(parcels)));
 > ERROR: feed_repeats is for the database's own use
 

@@ -60,7 +60,7 @@ public interface Store extends AutoCloseable {
     OpenLease openLease(String purpose);
 
     /**
-     * Opens a lease for files that are never committed, and can be made again. The drain of a dead node does not wait for
+     * Opens a lease for files that can be made again, so that their loss is no harm. The drain of a dead node does not wait for
      * its end.
      */
     OpenLease openScratchLease(String purpose);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -28,6 +29,7 @@ public final class ProgressWatch {
 
     private final Clock clock;
     private final List<Supplier<Reading>> followed = new CopyOnWriteArrayList<>();
+    private final AtomicInteger fruitlessTries = new AtomicInteger();
     private long lastWork;
     private volatile long movedAtNanos;
 
@@ -57,6 +59,32 @@ public final class ProgressWatch {
     /** Returns what tells the caller's watch of progress, from any thread. It does nothing unless the caller is being watched. */
     public static Runnable signOfProgress() {
         return CURRENT.isBound() ? CURRENT.get()::moved : () -> {};
+    }
+
+    /** Runs work that is begun again if the cluster fails it. Each try moves, so only their number shows that it gets nowhere. */
+    public static <T> T asOneTry(Supplier<T> work) {
+        try {
+            T result = work.get();
+            noteKept();
+            return result;
+        } catch (ClusterException e) {
+            if (CURRENT.isBound()) {
+                CURRENT.get().fruitlessTries.incrementAndGet();
+            }
+            throw e;
+        }
+    }
+
+    /** Notes that some of the caller's work is now safe from faults. */
+    public static void noteKept() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().fruitlessTries.set(0);
+        }
+    }
+
+    /** How many tries have failed since anything was kept. */
+    public int fruitlessTries() {
+        return fruitlessTries.get();
     }
 
     /** Notes progress that the caller has seen for itself. */

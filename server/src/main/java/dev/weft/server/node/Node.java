@@ -125,7 +125,7 @@ final class Node implements AutoCloseable {
                 access,
                 EngineSettings.of(settings.directory(), listenerSettings, training::isComputing, retention),
                 extensions));
-        own(Departure.publish(cluster.membership(), () -> unfinishedWork(training, engine)));
+        own(Departure.publish(cluster.membership(), () -> unfinishedWork(training, feed, engine)));
         own(new ThirdCopyService(cluster, store));
         own(new ReshapingService(cluster, store));
         scorers.limitBy(engine.cpuQuota());
@@ -156,9 +156,12 @@ final class Node implements AutoCloseable {
         return node;
     }
 
-    private static Optional<String> unfinishedWork(TrainingService training, SqlEngine engine) {
+    private static Optional<String> unfinishedWork(TrainingService training, FeedExtension feed, SqlEngine engine) {
         if (training.isComputing()) {
             return Optional.of("a job to leave it");
+        }
+        if (feed.holdsScannedRows()) {
+            return Optional.of("the rows that it has sampled to be stored");
         }
         return engine.unfinishedWork();
     }

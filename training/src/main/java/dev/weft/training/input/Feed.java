@@ -4,8 +4,8 @@ import dev.weft.training.encoding.RowCounts;
 import java.util.Optional;
 
 /**
- * Supplies one job's driver with spools, which hold its batches. They stay readable until they are released or the feed
- * is closed.
+ * Supplies one job's driver with spools, which hold its batches. They stay readable until they are released, or until the feed
+ * is closed and their job has ended.
  */
 public interface Feed extends AutoCloseable {
     /**

@@ -6,6 +6,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -67,7 +68,7 @@ public interface Feeds {
     LongFunction<SamplingForecast> forecast(FeedSpec spec, double scanCoreSeconds, int nodes, int cores);
 
     /** Opens a job's feed, on the gateway that drives the job. The feed does no work until it is asked for a spool. */
-    Feed open(FeedSpec spec);
+    Feed open(FeedSpec spec, Drawings drawings);
 
     /** Makes a reader of batches, on any node. */
     BatchReader reader();

@@ -3,12 +3,18 @@ package dev.weft.training.scoring;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.training.model.Model;
+import dev.weft.training.source.Drawings;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.util.Optional;
 
 /** Measures versions on the rows that training never sees. It runs on a gateway, and its sums are exact, so its results are the same on any nodes. */
 public interface Validator {
+    /** The validator for one job, which draws no row twice. */
+    default Validator keepingIn(Drawings drawings) {
+        return this;
+    }
+
     /**
      * A bounded sample of a job's held-out rows, which depends on its recipe alone.
      *

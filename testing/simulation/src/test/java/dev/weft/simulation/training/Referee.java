@@ -176,8 +176,7 @@ final class Referee implements World.Witness {
 
     List<String> filesOf(FileRef root) {
         List<FileRef> children = root.manifest() ? manifests.get(root).children() : List.of();
-        return Stream.concat(Stream.of(root), children.stream())
-                .map(FileRef::toString)
+        return Stream.concat(Stream.of(root.toString()), children.stream().flatMap(child -> filesOf(child).stream()))
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import dev.weft.simulation.training.world.Plant;
 import dev.weft.simulation.training.world.Server;
 import dev.weft.simulation.training.world.World;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.JobDrawings;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Models;
@@ -43,6 +44,11 @@ final class Simulation {
     Simulation withSickNodes() {
         world.withSickNodes = true;
         return this;
+    }
+
+    Simulation withPieces() {
+        world.withPieces = true;
+        return withSickNodes();
     }
 
     Simulation withSearches() {
@@ -144,6 +150,8 @@ final class Simulation {
 
     /** While a live manifest is lost, nobody can know what it listed, so nothing as old as it may be collected. */
     private List<String> garbage() {
+        world.check(
+                world.consensus.truth().scan(JobDrawings.PREFIX).isEmpty(), "What a job has drawn outlasts the job");
         Set<String> alive = referee.filesOf(world.consensus.truth(), "");
         if (referee.isAnyDestroyed(alive)) {
             return List.of();

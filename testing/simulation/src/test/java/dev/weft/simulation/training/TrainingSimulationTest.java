@@ -79,6 +79,21 @@ final class TrainingSimulationTest {
         }
     }
 
+    /** The referee knows the batches of a quiet run, and checks every version against them. */
+    @Test
+    void keepsThemWhenFaultsStrikeWhileSourcesAreSampled() {
+        Map<String, Long> totals = Seeds.run(
+                Seeds.count(30),
+                seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING)
+                        .withPieces()
+                        .run());
+        if (!Seeds.REPLAYING) {
+            assertThat(totals)
+                    .containsKeys(
+                            "committed version", "scan that went on", "scan that read nothing", "unreadable piece");
+        }
+    }
+
     private static void runSchedules(boolean publishing, String... mustHappen) {
         Map<String, Long> totals = Seeds.run(
                 Seeds.count(40), seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING, publishing).run());

@@ -33,18 +33,19 @@ import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
-import dev.weft.training.model.ModelOptions;
 import dev.weft.training.scoring.LossGap;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.scoring.metrics.BestConstant;
 import dev.weft.training.scoring.metrics.Metrics;
+import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.version.HolderCalls;
 import dev.weft.training.version.TrainingRecipe;
@@ -113,20 +114,61 @@ public final class ClusterValidator implements Validator {
     private final Scorers scorers;
     private final SourceEngine sourceEngine;
     private final CheckDealer dealer;
+    private final ScanRunner scans;
+    private final Drawings drawings;
 
-    public ClusterValidator(ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine) {
+    public ClusterValidator(
+            ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, ScanRunner scans) {
         this.node = node;
         this.store = store;
         this.scorers = scorers;
         this.sourceEngine = sourceEngine;
+        this.scans = scans;
+        this.drawings = Drawings.NONE;
         this.dealer = new CheckDealer(node.membership());
         node.rpc().handle(SCORE, scoring -> onOwnThreads(() -> scoreHere(scoring)));
         node.rpc().handle(COMPARE, comparison -> onOwnThreads(() -> compareHere(comparison)));
     }
 
+    private ClusterValidator(ClusterValidator shared, Drawings drawings) {
+        node = shared.node;
+        store = shared.store;
+        scorers = shared.scorers;
+        sourceEngine = shared.sourceEngine;
+        scans = shared.scans;
+        dealer = shared.dealer;
+        this.drawings = drawings;
+    }
+
+    @Override
+    public Validator keepingIn(Drawings kept) {
+        return new ClusterValidator(this, kept);
+    }
+
     @Override
     public FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease) {
-        return drawn.map(Version.HeldOut::rows).filter(this::isAtHand).orElseGet(() -> draw(recipe, lease));
+        return drawn.map(Version.HeldOut::rows).filter(this::isAtHand).orElseGet(() -> {
+            Model model = recipe.model();
+            String name = "held-out/"
+                    + Drawings.nameOf(heldOutSource(recipe), model.inputs().encoding(), rowsToDraw(model));
+            return scans.alone(
+                    name,
+                    () -> Optional.ofNullable(drawings.all().get(name))
+                            .filter(this::isAtHand)
+                            .orElseGet(() -> {
+                                FileRef rows = ProgressWatch.asOneTry(
+                                        () -> draw(recipe, scans.keepingIn(drawings, name + "/"), lease));
+                                drawings.keep(name, rows, lease, name + "/");
+                                return rows;
+                            }));
+        });
+    }
+
+    private static int rowsToDraw(Model model) {
+        return model.options()
+                .validation()
+                .orElseThrow()
+                .rowsToDraw(model.options().batchSize());
     }
 
     private boolean isAtHand(FileRef rows) {
@@ -157,12 +199,10 @@ public final class ClusterValidator implements Validator {
                 .isEmpty();
     }
 
-    private FileRef draw(TrainingRecipe recipe, Lease lease) {
-        ModelOptions options = recipe.model().options();
+    private FileRef draw(TrainingRecipe recipe, ScanRunner keeping, Lease lease) {
         Encoding encoding = recipe.model().encoding(store);
 
-        int wanted = options.validation().orElseThrow().rowsToDraw(options.batchSize());
-        int count = Math.clamp(DRAWN_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, wanted);
+        int count = Math.clamp(DRAWN_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, rowsToDraw(recipe.model()));
         FrozenQuery source = heldOutSource(recipe);
         List<SourceColumn> all = sourceEngine.columns(source);
         List<SourceColumn> columns = encoding.columns().stream()
@@ -172,7 +212,7 @@ public final class ClusterValidator implements Validator {
 
         long seed = encoding.holdout().map(Holdout::seed).orElse(Holdout.COMMON_SEED);
         var hold = new SourceScan.Hold(encoding, seed, count, (double) (encoding.rows() - encoding.trainingRows()));
-        LowestRows rows = LowestRows.of(hold, task -> ScanResult.of(node, sourceEngine, source, task), lease);
+        LowestRows rows = LowestRows.of(hold, task -> keeping.run(source, task), lease);
         if (rows.files().isEmpty()) {
             throw new FeedException.NothingHeldOut();
         }
@@ -371,7 +411,7 @@ public final class ClusterValidator implements Validator {
                 encoding.columns(),
                 CopyNumbering.forSides(encoding));
         LossGap gap = LossGap.empty();
-        try (ScanResult scan = ScanResult.of(node, sourceEngine, heldOutSource(recipe), task)) {
+        try (ScanResult scan = scans.run(heldOutSource(recipe), task)) {
             scan.forEachReport(LossGap.class, (_, part) -> gap.add(part));
         }
         return gap.standardError();
@@ -384,7 +424,7 @@ public final class ClusterValidator implements Validator {
                 new Scorers.Subject(recipe.model(), version), encoding.columns(), CopyNumbering.forSides(encoding));
         Metrics total = Metrics.empty(
                 encoding.target().orElseThrow(), recipe.model().options().quantile());
-        try (ScanResult scan = ScanResult.of(node, sourceEngine, heldOutSource(recipe), task)) {
+        try (ScanResult scan = scans.run(heldOutSource(recipe), task)) {
             scan.forEachReport(Metrics.class, (_, part) -> total.add(part));
         }
         if (total.rows() == 0) {

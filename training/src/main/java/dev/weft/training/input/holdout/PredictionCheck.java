@@ -2,7 +2,6 @@ package dev.weft.training.input.holdout;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.language.Precision;
 import dev.weft.store.FileRef;
@@ -17,6 +16,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.model.ModelException;
@@ -33,7 +33,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Tests the claim that a change keeps a version's predictions, by scoring some of the source's rows with both. It runs on a gateway. */
-public record PredictionCheck(ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine) {
+public record PredictionCheck(ScanRunner scans, Store store, Scorers scorers, SourceEngine sourceEngine) {
     private static final Logger LOG = Logger.get(PredictionCheck.class);
     private static final int ROWS = 2048;
     private static final long VECTOR_BYTES_MAX = 32L << 20;
@@ -94,7 +94,7 @@ public record PredictionCheck(ClusterNode node, Store store, Scorers scorers, So
                 gainedValues(before.encoding(), encoding),
                 Math.clamp(VECTOR_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, ROWS));
         List<FileRef> files;
-        try (ScanResult scan = ScanResult.of(node, sourceEngine, source, sample)) {
+        try (ScanResult scan = scans.run(source, sample)) {
             files = scan.sealLowest(sample, lease);
         }
         var gaps = new DoubleSummaryStatistics();

@@ -6,12 +6,15 @@ import dev.weft.training.encoding.RowCounter;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.drift.DriftMeter;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 
 /** Reports {@link Findings}. */
-final class CensusCollector implements ScanCollector {
+final class CensusCollector implements KeptCollector {
     private final Encoding encoding;
     private final AtomicReference<Findings> total = new AtomicReference<>(Findings.NONE);
 
@@ -45,5 +48,15 @@ final class CensusCollector implements ScanCollector {
     @Override
     public byte[] report() {
         return Json.toBytes(total.get());
+    }
+
+    @Override
+    public void save(DataOutput out) throws IOException {
+        KeptCollector.write(report(), out);
+    }
+
+    @Override
+    public void load(DataInput in) throws IOException {
+        total.accumulateAndGet(Json.read(KeptCollector.read(in), Findings.class), Findings::plus);
     }
 }

@@ -25,6 +25,10 @@ final class CopyDealer {
     /** Deals the copies in a bucket of rows, and shelves those that fall in the window. */
     static final Endpoint<DealRequest, Void> DEAL = new Endpoint<>("feed.deal", DealRequest.class, Void.class);
 
+    /** Finds the hashes that come twice in a bucket. */
+    static final Endpoint<Bucket, RepeatedHashes> REPEATS =
+            new Endpoint<>("feed.repeats", Bucket.class, RepeatedHashes.class);
+
     record TallyRequest(Bucket bucket, int buckets, Window window, StrayRows.Sizing strays) {}
 
     record DealRequest(Bucket bucket, Window window) {}
@@ -38,6 +42,7 @@ final class CopyDealer {
     }
 
     void serve(Rpc rpc) {
+        rpc.handle(REPEATS, bucket -> onOwnThread(() -> repeats(bucket)));
         rpc.handle(TALLY, request -> onOwnThread(() -> tally(request)));
         rpc.handle(
                 DEAL,
@@ -48,7 +53,7 @@ final class CopyDealer {
     }
 
     /** Sorting on a virtual thread would keep a small node's only carrier thread from its calls. */
-    private static <T> T onOwnThread(Callable<T> work) throws InterruptedException {
+    static <T> T onOwnThread(Callable<T> work) throws InterruptedException {
         var task = new FutureTask<>(work);
         Thread.ofPlatform().daemon().name("copy-dealer").start(task);
         try {
@@ -58,6 +63,13 @@ final class CopyDealer {
             Throwables.throwIfUnchecked(cause);
             throw new IllegalStateException(cause);
         }
+    }
+
+    private RepeatedHashes repeats(Bucket bucket) {
+        var counter = new RepeatedHashes.Counter();
+        buckets.forEachPart(
+                bucket, part -> part.forEachRow((record, copies, _) -> counter.add(part.content(record), copies)));
+        return counter.found();
     }
 
     private Tally tally(TallyRequest request) {

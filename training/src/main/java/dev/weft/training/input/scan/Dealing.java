@@ -34,17 +34,16 @@ public final class Dealing {
 
     private final ClusterNode node;
     private final ScanResult scan;
-    private final Window window;
+
     private final Set<String> nodesWithStrays = ConcurrentHashMap.newKeySet();
 
-    public Dealing(ClusterNode node, ScanResult scan, Window window) {
+    public Dealing(ClusterNode node, ScanResult scan) {
         this.node = node;
         this.scan = scan;
-        this.window = window;
     }
 
     /** Counts the copies of every row of a {@link SourceScan.Draw}, from its buckets of hashes. */
-    public Tally tally(long sourceRows, long[] hashBytes) {
+    public Tally tally(Window window, long sourceRows, long[] hashBytes) {
         long memory =
                 scan.members().stream().mapToLong(Member::memoryBytes).min().orElse(0);
         var sizing = StrayRows.Sizing.of(
@@ -59,6 +58,16 @@ public final class Dealing {
             }
         });
         return tallies.stream().reduce(Tally.NONE, Tally::plus);
+    }
+
+    /** Counts the buckets of a {@link SourceScan.Repeats}. */
+    RepeatedHashes findRepeats(long[] hashBytes) {
+        Queue<RepeatedHashes> found = new ConcurrentLinkedQueue<>();
+        forEachBucket(
+                Shelf.HASHES,
+                hashBytes,
+                (member, bucket) -> found.add(node.rpc().call(member, CopyDealer.REPEATS, bucket, BUCKET_TIMEOUT)));
+        return RepeatedHashes.union(found);
     }
 
     /** Puts the filters that {@link #tally} has made in the store. */
@@ -77,7 +86,7 @@ public final class Dealing {
     }
 
     /** Deals every copy of the rows that the scan has kept, and puts those that fall in the window in the store. */
-    public List<SealedPiece> deal(long[] rowBytes, Lease lease) {
+    public List<SealedPiece> deal(Window window, long[] rowBytes, Lease lease) {
         Set<String> dealers = ConcurrentHashMap.newKeySet();
         forEachBucket(Shelf.ROWS, rowBytes, (member, bucket) -> {
             node.rpc().call(member, CopyDealer.DEAL, new CopyDealer.DealRequest(bucket, window), BUCKET_TIMEOUT);

@@ -10,6 +10,9 @@ import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.Shelves.Shelf;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * Hashes every row, encodes those whose home is in the window, and reports a {@link DrawResult}. That is the node's part of the
  * spool unless rows repeat, and the hashes are kept to find that out.
  */
-final class DrawCollector implements ScanCollector {
+final class DrawCollector implements KeptCollector {
     private static final ByteSink NO_PAYLOAD = new ByteSink();
 
     /** A draw keeps only its share of the source, so it need combine only the commonest rows, and takes so much less memory. */
@@ -138,5 +141,22 @@ final class DrawCollector implements ScanCollector {
                 findings.get(),
                 weights,
                 keys));
+    }
+
+    @Override
+    public void save(DataOutput out) throws IOException {
+        KeptCollector.write(report(), out);
+    }
+
+    @Override
+    public void load(DataInput in) throws IOException {
+        DrawResult saved = Json.read(KeptCollector.read(in), DrawResult.class);
+        rows.addAndGet(saved.rows());
+        rowsBefore.addAndGet(saved.rowsBefore());
+        findings.accumulateAndGet(saved.findings(), Findings::plus);
+        keys.add(saved.keys());
+        synchronized (weights) {
+            weights.add(saved.weights());
+        }
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.cluster.ClusterNode;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.drift.DriftMeter;
@@ -14,9 +13,9 @@ public record Findings(RowCounts counts, DriftSums drift) {
     public static final Findings NONE = new Findings(RowCounts.NONE, DriftSums.NONE);
 
     /** Scans a source for them. */
-    public static Findings of(ClusterNode node, SourceEngine engine, FrozenQuery source, Encoding encoding) {
+    public static Findings of(ScanRunner scans, FrozenQuery source, Encoding encoding) {
         List<Findings> ofNodes = new ArrayList<>();
-        try (ScanResult scan = ScanResult.of(node, engine, source, new SourceScan.Census(encoding))) {
+        try (ScanResult scan = scans.run(source, new SourceScan.Census(encoding))) {
             scan.forEachReport(Findings.class, (_, found) -> ofNodes.add(found));
         }
         return ofNodes.stream().reduce(NONE, Findings::plus);

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Encodes all copies of every row that may have one in the window, and reports the bytes in each of their buckets. */
-final class GatherCollector implements ScanCollector {
+final class GatherCollector implements KeptCollector {
     private final SourceScan.Gather gather;
     private final SpoolPieceWriter gathered;
 

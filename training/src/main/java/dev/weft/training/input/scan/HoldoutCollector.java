@@ -8,6 +8,8 @@ import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,7 +32,7 @@ import java.util.stream.Stream;
  * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Copies are
  * numbered, and so have ranks of their own. The values wait in a temporary file.
  */
-final class HoldoutCollector implements ScanCollector {
+final class HoldoutCollector implements KeptCollector {
     /** Keeps the ranks unrelated to the split and to the order of the examples, which come from the same hashes. */
     private static final long SALT = 0x7261_6E6BL;
     /** A file is scored in one call, on one thread. */
@@ -40,6 +42,7 @@ final class HoldoutCollector implements ScanCollector {
 
     private static final class Kept {
         ScratchExtent extent;
+        long rank;
         int stratum;
         long copies;
     }
@@ -125,7 +128,7 @@ final class HoldoutCollector implements ScanCollector {
             for (int row = 0; row < page.size(); row++) {
                 long rank = (RowHashes.combine(SALT, contents[row]) >>> 1) + (wanted[row] ? Long.MIN_VALUE : 0);
                 if (all.wants(rank)) {
-                    keep(rank, 0, StoredRows.write(columns, page, row));
+                    keep(rank, 0, StoredRows.write(columns, page, row), 1);
                 }
             }
         };
@@ -155,8 +158,8 @@ final class HoldoutCollector implements ScanCollector {
                 strata[row] = hold.strata() == 1 ? 0 : (int) examples.label(page, row);
             }
             for (int row : notPassedOver(hold, heldOut, ranks, strata)) {
-                if (all.wants(ranks[row]) || byStratum.get(strata[row]).wants(ranks[row])) {
-                    keep(ranks[row], strata[row], StoredRows.write(columns, page, row));
+                if (isWanted(ranks[row], strata[row])) {
+                    keep(ranks[row], strata[row], StoredRows.write(columns, page, row), 1);
                 }
             }
         };
@@ -179,21 +182,26 @@ final class HoldoutCollector implements ScanCollector {
         return left.build().toArray();
     }
 
-    private void keep(long rank, int stratum, byte[] row) {
-        keep(rank, stratum, RowHashes.digest(ByteBuffer.wrap(row)), row, 1);
+    private boolean isWanted(long rank, int stratum) {
+        return all.wants(rank) || byStratum.get(stratum).wants(rank);
+    }
+
+    private void keep(long rank, int stratum, byte[] row, long copies) {
+        keep(rank, stratum, RowHashes.digest(ByteBuffer.wrap(row)), row, copies);
     }
 
     private synchronized void keep(long rank, int stratum, long digest, byte[] row, long copies) {
         Podium own = byStratum.get(stratum);
-        Kept kept = all.find(rank, digest).or(() -> own.find(rank, digest)).orElseGet(() -> append(stratum, row));
+        Kept kept = all.find(rank, digest).or(() -> own.find(rank, digest)).orElseGet(() -> append(rank, stratum, row));
         kept.copies += copies;
         all.offer(rank, digest, kept);
         own.offer(rank, digest, kept);
     }
 
-    private Kept append(int stratum, byte[] row) {
+    private Kept append(long rank, int stratum, byte[] row) {
         try {
             Kept place = new Kept();
+            place.rank = rank;
             place.stratum = stratum;
             place.extent = ScratchExtent.of(values.size(), ByteBuffer.wrap(row));
             values.write(values.size(), ByteBuffer.wrap(row));
@@ -242,6 +250,41 @@ final class HoldoutCollector implements ScanCollector {
             into.putLong(row.copies).put(row.extent.readFrom(values));
         }
         return into.flip();
+    }
+
+    @Override
+    public synchronized void save(DataOutput out) throws IOException {
+        for (int stratum = 0; stratum < seen.length; stratum++) {
+            out.writeLong(seen[stratum]);
+            out.writeLong(complete[stratum]);
+        }
+        List<Kept> rows = upTo(LowestRanks.none(task).candidates(task));
+        out.writeInt(rows.size());
+        for (Kept row : rows) {
+            out.writeLong(row.rank);
+            out.writeInt(row.stratum);
+            out.writeLong(row.copies);
+            byte[] bytes = new byte[row.extent.length()];
+            row.extent.readFrom(values).get(bytes);
+            KeptCollector.write(bytes, out);
+        }
+    }
+
+    @Override
+    public synchronized void load(DataInput in) throws IOException {
+        for (int stratum = 0; stratum < seen.length; stratum++) {
+            seen[stratum] += in.readLong();
+            complete[stratum] = Math.min(complete[stratum], in.readLong());
+        }
+        for (int left = in.readInt(); left > 0; left--) {
+            long rank = in.readLong();
+            int stratum = in.readInt();
+            long copies = in.readLong();
+            byte[] row = KeptCollector.read(in);
+            if (isWanted(rank, stratum)) {
+                keep(rank, stratum, row, copies);
+            }
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -15,7 +16,6 @@ import dev.weft.executor.ScratchException;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.training.encoding.fit.SplitProfile;
-import dev.weft.training.source.FrozenQuery;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A finished scan, as its gateway sees it. Closing it frees what the nodes hold. */
 public final class ScanResult implements AutoCloseable {
@@ -45,10 +46,11 @@ public final class ScanResult implements AutoCloseable {
         this.rowsByNode = rowsByNode;
     }
 
-    public static ScanResult of(ClusterNode node, SourceEngine sourceEngine, FrozenQuery source, SourceScan.Task task) {
+    /** @param handOver returns how much each node has been handed */
+    static ScanResult of(ClusterNode node, SourceScan.Task task, Function<SourceScan, Map<String, Long>> handOver) {
         SourceScan scan = new SourceScan(UUID.randomUUID().toString(), task);
         try {
-            return new ScanResult(node, scan.id(), sourceEngine.scan(source, scan));
+            return new ScanResult(node, scan.id(), handOver.apply(scan));
         } catch (RuntimeException e) {
             drop(node, scan.id(), node.membership().alive());
             throw e;
@@ -81,6 +83,49 @@ public final class ScanResult implements AutoCloseable {
         byte[] json = new byte[data.remaining()];
         data.get(json);
         return json;
+    }
+
+    /** Adds up reports that are so many numbers each. */
+    public long[] sumOfReports(int length) {
+        long[] sums = new long[length];
+        forEachReport(long[].class, (_, more) -> Arrays.setAll(sums, at -> sums[at] + more[at]));
+        return sums;
+    }
+
+    /** Has each node put all that it holds in the store. */
+    KeptPieces.Made save(Lease lease) {
+        List<FileRef> files = new CopyOnWriteArrayList<>();
+        onEach(
+                rowsByNode.keySet(),
+                member -> files.add(node.rpc()
+                        .call(
+                                member,
+                                SourceScanner.SAVE,
+                                new SourceScanner.SaveRequest(scan, rowsByNode.get(member.id()), lease),
+                                SEAL_TIMEOUT)));
+        return new KeptPieces.Made(
+                List.copyOf(files),
+                rowsByNode.values().stream().mapToLong(Long::longValue).sum());
+    }
+
+    /** Has the nodes take up what others have saved, and returns the files that they could not read. */
+    Set<FileRef> load(SourceScan.Task task, Map<String, List<FileRef>> filesByNode) {
+        Set<FileRef> unreadable = ConcurrentHashMap.newKeySet();
+        Runnable progress = ProgressWatch.signOfProgress();
+        onAllTogether(member -> {
+            for (FileRef file : filesByNode.get(member.id())) {
+                if (!node.rpc()
+                        .call(
+                                member,
+                                SourceScanner.LOAD,
+                                new SourceScanner.LoadRequest(new SourceScan(scan, task), file),
+                                SEAL_TIMEOUT)) {
+                    unreadable.add(file);
+                }
+                progress.run();
+            }
+        });
+        return unreadable;
     }
 
     String id() {

@@ -3,6 +3,7 @@ package dev.weft.training.input.scan;
 import dev.weft.cluster.base.ClusterException;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
@@ -45,6 +46,11 @@ final class Shelves implements AutoCloseable {
     /** A piece that is on no shelf, and that the caller must close. */
     SpoolPieceWriter loose(int slots) {
         return new SpoolPieceWriter(scratch.resolve("piece-" + UUID.randomUUID()), slots);
+    }
+
+    /** The shelves that its collector has opened, in a fixed order. */
+    synchronized List<SpoolPieceWriter> all() {
+        return List.copyOf(pieces.values());
     }
 
     synchronized void checkOpen() {

@@ -32,12 +32,18 @@ public interface SourceEngine {
     /** The rows of the stored tables that a source reads, which are known without reading them. */
     long storedRows(FrozenQuery source);
 
+    /** Divides a source as far as its joins need to fit in memory, and into about so many parts if that reads little more. */
+    SourceCut cut(FrozenQuery source, SourceScan.Task task, int partsWanted);
+
+    /** How much a query may hold on all nodes together. */
+    double heldBytesMax();
+
     /**
-     * Runs the source's query, and hands every row to the {@link SourceScanner} of some node.
+     * Runs the query for a part of the source, and hands every row to the {@link SourceScanner} of some node.
      *
      * @return how many rows each node was handed, by its id
      */
-    Map<String, Long> scan(FrozenQuery source, SourceScan scan);
+    Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part);
 
     /** The most frequent values of a category, or terms of a bag, among labelled rows. Ties go to the smaller. */
     Map<String, Long> commonValues(

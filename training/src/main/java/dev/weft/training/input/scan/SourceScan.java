@@ -25,6 +25,7 @@ public record SourceScan(String id, Task task) {
     @JsonSubTypes({
         @Type(Survey.class),
         @Type(Count.class),
+        @Type(SourceScan.Repeats.class),
         @Type(Draw.class),
         @Type(Gather.class),
         @Type(Validate.class),
@@ -51,6 +52,16 @@ public record SourceScan(String id, Task task) {
         default Optional<Holdout> holdout() {
             return numbering().flatMap(CopyNumbering::holdout);
         }
+
+        /** All that must be the same for the pieces of two scans to fit together. */
+        default Object identity() {
+            return this;
+        }
+
+        /** The task for a scan's next piece, once so many rows have been read. */
+        default Task after(long rowsRead) {
+            return this;
+        }
     }
 
     /** Profiles the columns. */
@@ -76,6 +87,24 @@ public record SourceScan(String id, Task task) {
         @Override
         public List<String> columns() {
             return encoding.columns();
+        }
+    }
+
+    /** Keeps the hashes of the rows whose numbers matter, in so many buckets, to find the {@link RepeatedHashes}. */
+    public record Repeats(CopyNumbering of, int buckets) implements Task {
+        @Override
+        public Optional<Holdout> holdout() {
+            return of.holdout();
+        }
+
+        @Override
+        public boolean encodesFewRows() {
+            return true;
+        }
+
+        @Override
+        public List<String> columns() {
+            return of.columns();
         }
     }
 
@@ -137,6 +166,12 @@ public record SourceScan(String id, Task task) {
             strays = strays.stream()
                     .filter(filter -> filter.bucket() % rounds == round)
                     .toList();
+        }
+
+        /** Any filters of the same strays will do, since their mistakes change nothing. */
+        @Override
+        public Object identity() {
+            return List.of(draw, round, rounds, buckets);
         }
 
         boolean covers(int hashBucket) {
@@ -202,6 +237,14 @@ public record SourceScan(String id, Task task) {
 
         public Hold(Encoding encoding, long seed, int rows, double expectedRows) {
             this(encoding, seed, rows, expectedRows, List.of(), 2);
+        }
+
+        /** Under a condition all rows that are read are held out, though many may still lack their labels. */
+        @Override
+        public Task after(long rowsRead) {
+            return encoding.holdout().isPresent() || !ofClasses.isEmpty()
+                    ? this
+                    : new Hold(encoding, seed, rows, Math.max(expectedRows, rowsRead / 8.0), ofClasses, surplus);
         }
 
         Hold knowing(List<Long> counted) {

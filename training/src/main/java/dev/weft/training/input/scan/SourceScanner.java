@@ -8,9 +8,11 @@ import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
 import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.scoring.Scorers;
@@ -21,7 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs this node's part of every scan, and keeps the result until the scan's gateway asks for it. */
 public final class SourceScanner {
@@ -33,6 +34,11 @@ public final class SourceScanner {
             new Endpoint<>("holdout.ranks", RanksRequest.class, LowestRanks.class);
     static final Endpoint<HoldRequest, HoldoutCollector.Sealed> SEAL_HELD_OUT =
             new Endpoint<>("holdout.seal", HoldRequest.class, HoldoutCollector.Sealed.class);
+    static final Endpoint<SaveRequest, FileRef> SAVE = new Endpoint<>("feed.save", SaveRequest.class, FileRef.class);
+
+    /** Answers whether the file could be read. */
+    static final Endpoint<LoadRequest, Boolean> LOAD = new Endpoint<>("feed.load", LoadRequest.class, Boolean.class);
+
     static final Endpoint<String, Void> DROP = new Endpoint<>("feed.drop", String.class, Void.class);
 
     /**
@@ -40,6 +46,9 @@ public final class SourceScanner {
      * its slowest node.
      */
     private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
+
+    /** A node that is to leave waits no longer for a scan that has not used it. */
+    private static final Duration AWAITED_FOR = Duration.ofSeconds(30);
 
     private static final int SCANS_MAX = 64;
 
@@ -57,21 +66,18 @@ public final class SourceScanner {
 
     record HoldRequest(String scan, RankBounds bounds, Lease lease) {}
 
-    private record Share(ScanCollector collector, Shelves shelves, AtomicLong rows) {
-        void close() {
-            collector.close();
-            shelves.close();
-        }
-    }
+    record SaveRequest(String scan, long rows, Lease lease) {}
+
+    record LoadRequest(SourceScan scan, FileRef file) {}
 
     private final Store store;
     private final Scorers scorers;
     private final Path scratch;
-    private final Cache<String, Share> shares = CacheBuilder.newBuilder()
+    private final Cache<String, ScanShare> shares = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .expireAfterAccess(ABANDONED_AFTER)
             .maximumSize(SCANS_MAX)
-            .removalListener((RemovalNotification<String, Share> removal) ->
+            .removalListener((RemovalNotification<String, ScanShare> removal) ->
                     removal.getValue().close())
             .build();
 
@@ -88,11 +94,12 @@ public final class SourceScanner {
                 PIECE,
                 request -> new RpcMessage<>(
                         null,
-                        ByteBuffer.wrap(
-                                ((SurveyCollector) share(request.value().scan()).collector())
-                                        .piece(request.value().index()))));
+                        ByteBuffer.wrap(((SurveyCollector) share(request.value().scan()).collector)
+                                .piece(request.value().index()))));
         rpc.handle(SEAL, this::seal);
-        new CopyDealer(rpc, scan -> share(scan).shelves()).serve(rpc);
+        rpc.handle(SAVE, this::save);
+        rpc.handle(LOAD, request -> CopyDealer.onOwnThread(() -> load(request)));
+        new CopyDealer(rpc, scan -> share(scan).shelves).serve(rpc);
         rpc.handle(RANKS, request -> heldOut(request.scan()).ranksUpTo(request.bounds()));
         rpc.handle(
                 SEAL_HELD_OUT,
@@ -113,19 +120,32 @@ public final class SourceScanner {
         });
     }
 
-    public ScanLane open(SourceScan scan, List<SourceColumn> columns) {
-        Share share = shares.asMap().computeIfAbsent(scan.id(), _ -> {
+    /** Whether stopping this node would cost a scan some of its work. */
+    public boolean holdsRows() {
+        return shares.asMap().values().stream()
+                .anyMatch(share -> System.nanoTime() - share.usedAtNanos < AWAITED_FOR.toNanos());
+    }
+
+    private ScanShare begin(SourceScan scan) {
+        return shares.asMap().computeIfAbsent(scan.id(), _ -> {
             var shelves = new Shelves(scratch);
-            return new Share(collector(scan, shelves), shelves, new AtomicLong());
+            return new ScanShare(collector(scan, shelves), shelves);
         });
+    }
+
+    private void dropIfLate(SourceScan scan) {
         if (dropped.getIfPresent(scan.id()) != null) {
             shares.invalidate(scan.id());
         }
-        ScanLane lane = share.collector().open(columns);
+    }
+
+    public ScanLane open(SourceScan scan, List<SourceColumn> columns) {
+        ScanLane lane = begin(scan).collector.open(columns);
+        dropIfLate(scan);
         return new ScanLane() {
             @Override
             public void add(RowPage rows) {
-                share(scan.id()).rows().addAndGet(rows.size());
+                share(scan.id()).taken.addAndGet(rows.size());
                 lane.add(rows);
             }
 
@@ -143,40 +163,52 @@ public final class SourceScanner {
             case SourceScan.Compare compare -> new CompareCollector(compare, scorers);
             case SourceScan.Census census -> new CensusCollector(census);
             case SourceScan.Lowest hold -> new HoldoutCollector(hold, scratch.resolve("holdout-" + UUID.randomUUID()));
+            case SourceScan.Repeats repeats -> new RepeatsCollector(repeats, shelves);
             case SourceScan.Count count -> new CountCollector(count);
             case SourceScan.Draw draw -> new DrawCollector(draw, shelves);
             case SourceScan.Gather gather -> new GatherCollector(gather, shelves, store);
         };
     }
 
-    /**
-     * Reports a scan's result, after checking the count of its rows. That shows whether this node has forgotten rows,
-     * or has taken some twice from a repeated query.
-     */
     private byte[] report(ReportRequest request) {
-        Share share = share(request.scan());
-        if (share.rows().get() != request.rows()) {
-            throw new ClusterException("A node was disturbed while it read the model's source");
+        return share(request.scan()).checked(request.rows()).collector.report();
+    }
+
+    private FileRef save(SaveRequest request) throws IOException {
+        ScanShare share = share(request.scan()).checked(request.rows());
+        try (FileWriter file = store.create(request.lease(), PLACEMENT)) {
+            return share.save(file);
         }
-        return share.collector().report();
+    }
+
+    private boolean load(LoadRequest request) throws IOException {
+        try {
+            begin(request.scan());
+            dropIfLate(request.scan());
+            share(request.scan().id()).load(store, request.file());
+            return true;
+        } catch (UnreadableFileException _) {
+            return false;
+        }
     }
 
     private SealedPiece seal(SealRequest request) throws IOException {
-        SpoolPieceWriter piece = share(request.scan()).shelves().get(request.shelf());
+        SpoolPieceWriter piece = share(request.scan()).shelves.get(request.shelf());
         try (FileWriter file = store.create(request.lease(), PLACEMENT)) {
             return new SealedPiece(piece.writeTo(file), piece.rowsBySlot());
         }
     }
 
     private HoldoutCollector heldOut(String scan) {
-        return (HoldoutCollector) share(scan).collector();
+        return (HoldoutCollector) share(scan).collector;
     }
 
-    private Share share(String scan) {
-        Share share = shares.getIfPresent(scan);
+    private ScanShare share(String scan) {
+        ScanShare share = shares.getIfPresent(scan);
         if (share == null) {
             throw new ClusterException("A node lost what it had read of the model's source");
         }
+        share.usedAtNanos = System.nanoTime();
         return share;
     }
 }

@@ -3,6 +3,8 @@ package dev.weft.training.input.scan;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.store.FileWriter;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -138,6 +140,41 @@ final class SpoolPieceWriter implements AutoCloseable {
             offsets[slot + 1] = file.position();
         }
         return new SpoolPiece(file.finish().ref(), offsets);
+    }
+
+    /** Writes each slot in runs of whole records, as {@link #read} needs them. */
+    synchronized void save(DataOutput out) throws IOException {
+        checkOpen();
+        for (Slot slot : slots) {
+            out.writeLong(slot.rows);
+            out.writeInt(slot.spilled.size() + 1);
+            for (ScratchExtent extent : slot.spilled) {
+                write(extent.readFrom(spill), out);
+            }
+            write(slot.buffer.contents(), out);
+        }
+    }
+
+    private static void write(ByteBuffer records, DataOutput out) throws IOException {
+        byte[] bytes = new byte[records.remaining()];
+        records.get(bytes);
+        KeptCollector.write(bytes, out);
+    }
+
+    /** Adds what a writer with as many slots has saved. */
+    synchronized void load(DataInput in) throws IOException {
+        checkOpen();
+        var records = new ByteSink();
+        for (Slot slot : slots) {
+            slot.rows += in.readLong();
+            for (int runs = in.readInt(); runs > 0; runs--) {
+                records.clear();
+                records.put(KeptCollector.read(in));
+                if (records.size() > 0) {
+                    append(slot, records, 0, records.size());
+                }
+            }
+        }
     }
 
     private void spill(Slot slot, ByteBuffer bytes) {

@@ -21,11 +21,13 @@ import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.input.scan.Findings;
 import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
 import dev.weft.training.input.scan.SurveyResult;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -55,6 +57,7 @@ public final class ClusterFeeds implements Feeds {
     private final SourceEngine sourceEngine;
     private final SourceSizes sizes;
     private final SourceScanner scanner;
+    private final ScanRunner scans;
 
     /** @param scratch a directory for temporary files, which vanish with the process */
     public ClusterFeeds(ClusterNode node, Store store, Scorers scorers, Path scratch, SourceEngine sourceEngine) {
@@ -62,12 +65,17 @@ public final class ClusterFeeds implements Feeds {
         this.store = store;
         this.sourceEngine = sourceEngine;
         sizes = new SourceSizes(sourceEngine);
+        scans = new ScanRunner(node, store, sourceEngine);
         try {
             segments = new LoadedSegments(store, Files.createDirectories(scratch));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot create " + scratch, e);
         }
         scanner = new SourceScanner(node.rpc(), store, scorers, scratch);
+    }
+
+    public ScanRunner scans() {
+        return scans;
     }
 
     public SourceScanner scanner() {
@@ -95,8 +103,7 @@ public final class ClusterFeeds implements Feeds {
         return persistently(() -> {
             try (var survey = new SurveyResult(roles)) {
                 long start = node.clock().nanos();
-                try (ScanResult scanResult =
-                        ScanResult.of(node, sourceEngine, source, new SourceScan.Survey(roles, holdout))) {
+                try (ScanResult scanResult = scans.run(source, new SourceScan.Survey(roles, holdout))) {
                     survey.gather(scanResult);
                 }
                 double seconds = (node.clock().nanos() - start) / 1e9;
@@ -119,8 +126,7 @@ public final class ClusterFeeds implements Feeds {
 
     @Override
     public RowCounts census(FrozenQuery source, Encoding encoding) {
-        return persistently(() -> Findings.of(node, sourceEngine, source, encoding))
-                .counts();
+        return persistently(() -> Findings.of(scans, source, encoding)).counts();
     }
 
     @Override
@@ -128,7 +134,7 @@ public final class ClusterFeeds implements Feeds {
         long rows = persistently(() -> {
             LongAdder total = new LongAdder();
             var task = new SourceScan.Count(spec.encoding());
-            try (ScanResult scanResult = ScanResult.of(node, sourceEngine, spec.source(), task)) {
+            try (ScanResult scanResult = scans.run(spec.source(), task)) {
                 scanResult.forEachReport(Long.class, (_, counted) -> total.add(counted));
             }
             return total.sum();
@@ -147,15 +153,17 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public Feed open(FeedSpec spec) {
-        return open(spec, SourceScan.Payload.EXAMPLE);
+    public Feed open(FeedSpec spec, Drawings drawings) {
+        return open(spec, drawings, SourceScan.Payload.EXAMPLE);
     }
 
-    private Feed open(FeedSpec spec, SourceScan.Payload payload) {
+    private Feed open(FeedSpec spec, Drawings drawings, SourceScan.Payload payload) {
         return new SpooledFeed(
                 store,
                 spec,
-                new SourceSampler(node, store, sourceEngine, sizes, spec, payload),
+                new SourceSampler(node, store, sizes, spec, payload),
+                scans,
+                drawings,
                 () -> (int) node.membership().alive().stream()
                         .filter(Member::takesWork)
                         .count());
@@ -183,7 +191,7 @@ public final class ClusterFeeds implements Feeds {
                             .formatted(iteration));
         }
         return persistently(() -> {
-            try (Feed feed = open(spec, SourceScan.Payload.ID);
+            try (Feed feed = open(spec, Drawings.NONE, SourceScan.Payload.ID);
                     SpoolReader reader = new SpoolReader(store, segments)) {
                 reader.add(feed.spool(iteration, iteration));
                 List<Optional<String>> ids = new ArrayList<>();

@@ -37,7 +37,7 @@ final class DrawTotals {
         hashBytes = new long[draw.hashBuckets()];
     }
 
-    static void addUp(long[] sums, long[] more) {
+    private static void addUp(long[] sums, long[] more) {
         Arrays.setAll(sums, index -> sums[index] + more[index]);
     }
 

@@ -9,20 +9,23 @@ import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.order.Window;
+import dev.weft.training.input.scan.Bucketing;
 import dev.weft.training.input.scan.Dealing;
 import dev.weft.training.input.scan.DrawResult;
 import dev.weft.training.input.scan.Findings;
 import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SealedPiece;
-import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.StrayRows;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Scans a source for the rows of some iterations. It is not thread-safe.
@@ -42,15 +45,12 @@ final class SourceSampler {
 
     private static final int SEGMENTS_MAX = 4096;
 
-    /** Buckets are small enough to keep many cores busy, and few enough for every node to ask every other for each. */
-    private static final int HASHES_IN_A_BUCKET = 1 << 18;
-
-    private static final int BYTES_IN_A_BUCKET = 4 << 20;
-    private static final int BUCKETS_MAX = 2048;
+    /** What the scans have found out about the source, which spares a later driver finding it again. */
+    record Knowledge(Optional<RowCounts> counts, boolean rowsAllDiffer) {}
 
     private final ClusterNode node;
     private final Store store;
-    private final SourceEngine sourceEngine;
+
     private final SourceSizes sizes;
     private final FeedSpec spec;
     private final SourceScan.Payload payload;
@@ -61,18 +61,13 @@ final class SourceSampler {
     private boolean rowsAllDiffer;
     private long marginFactor = 1;
     private Optional<KeyCounts> keys = Optional.empty();
+    private Optional<Findings> ofRowsLeftOut = Optional.empty();
     private volatile Optional<RowCounts> counts = Optional.empty();
 
-    SourceSampler(
-            ClusterNode node,
-            Store store,
-            SourceEngine sourceEngine,
-            SourceSizes sizes,
-            FeedSpec spec,
-            SourceScan.Payload payload) {
+    SourceSampler(ClusterNode node, Store store, SourceSizes sizes, FeedSpec spec, SourceScan.Payload payload) {
         this.node = node;
         this.store = store;
-        this.sourceEngine = sourceEngine;
+
         this.sizes = sizes;
         this.spec = spec;
         this.payload = payload;
@@ -90,18 +85,53 @@ final class SourceSampler {
         return counts;
     }
 
+    Knowledge knowledge() {
+        return new Knowledge(counts, rowsAllDiffer);
+    }
+
+    /** Takes over what an earlier driver knew when it made a spool. */
+    void learn(SpoolIndex index, Knowledge known) {
+        keys = keys.or(() -> index.keys()
+                .map(stored -> KeyCounts.from(stored.sizes(), ByteBuffer.wrap(store.readAll(stored.file())))));
+        learnRows(index.rows());
+        counts = known.counts();
+        rowsAllDiffer |= known.rowsAllDiffer();
+    }
+
     /**
      * Returns a spool that covers the first iteration, and most likely the others.
      *
+     * @param scans keeps the pieces of the scans for this first iteration
      * @param gatheredBytesMax see {@link SpoolLimits#gatheredBytesMax}
      */
-    SpoolIndex sample(int batchSize, long first, long iterations, long gatheredBytesMax, Lease lease) {
+    SpoolIndex sample(
+            ScanRunner scans, int batchSize, long first, long iterations, long gatheredBytesMax, Lease lease) {
         shape = shape.ofSize(batchSize);
-        Optional<SpoolIndex> index = Optional.empty();
-        while (index.isEmpty()) {
-            index = attempt(plan(first, iterations), first, gatheredBytesMax, lease);
+        while (true) {
+            SourceScan.Draw draw = begun(scans).orElseGet(() -> plan(first, iterations));
+            Optional<SpoolIndex> index = attempt(scans, draw, first, gatheredBytesMax, lease);
+            if (index.isPresent()) {
+                return index.get();
+            }
+            scans.forget();
         }
-        return index.get();
+    }
+
+    /** A plan rests on guesses and on the time that is left, so one that has pieces is carried on, if it counts all that is still unknown here. */
+    private Optional<SourceScan.Draw> begun(ScanRunner scans) {
+        return scans.begun().stream()
+                .flatMap(task -> task instanceof SourceScan.Draw draw ? Stream.of(draw) : Stream.empty())
+                .filter(draw -> draw.counting() || counts.isPresent())
+                .filter(draw -> !draw.keyCounters().isEmpty()
+                        || keyCounters(draw.window()).stream().allMatch(size -> size == 0))
+                .findFirst();
+    }
+
+    private List<Integer> keyCounters(Window window) {
+        boolean needed = keys.isEmpty()
+                && payload == SourceScan.Payload.EXAMPLE
+                && !window.segments().servesOnlyTheFirstPass(window.shuffle());
+        return needed ? KeyCounts.sizesFor(spec.encoding(), window.shuffle()) : List.of();
     }
 
     private Shuffle shuffle() {
@@ -118,27 +148,25 @@ final class SourceSampler {
         if (!rowsCounted) {
             margin += (long) Math.min(GUESS_ERROR * to, Math.max(to - from, 1e5));
         }
-        var segments = SegmentRange.around(shuffle, rows, from, to, margin);
-        boolean countsKeys =
-                keys.isEmpty() && payload == SourceScan.Payload.EXAMPLE && !segments.servesOnlyTheFirstPass(shuffle);
+        var window = new Window(shuffle, SegmentRange.around(shuffle, rows, from, to, margin));
         return new SourceScan.Draw(
                 spec.encoding(),
                 payload,
-                new Window(shuffle, segments),
-                shuffle.singleSegment() || rowsAllDiffer ? 0 : buckets(rows, HASHES_IN_A_BUCKET),
+                window,
+                shuffle.singleSegment() || rowsAllDiffer ? 0 : Bucketing.bucketsOfHashes(rows),
                 Shuffle.rowsMaxAlike(rows, spec.encoding()),
                 counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE,
-                countsKeys ? KeyCounts.sizesFor(spec.encoding(), shuffle) : List.of());
+                keyCounters(window));
     }
 
-    private static int buckets(long amount, int inEach) {
-        return Math.clamp(Math.ceilDiv(amount, inEach), 1, BUCKETS_MAX);
-    }
-
-    private Optional<SpoolIndex> attempt(SourceScan.Draw draw, long first, long gatheredBytesMax, Lease lease) {
+    private Optional<SpoolIndex> attempt(
+            ScanRunner scans, SourceScan.Draw draw, long first, long gatheredBytesMax, Lease lease) {
+        if (draw.counting() && ofRowsLeftOut.isEmpty()) {
+            ofRowsLeftOut = spec.leftOut().map(query -> Findings.of(scans, query, spec.encoding()));
+        }
         DrawTotals totals = new DrawTotals(draw);
         List<StrayRows.Stored> strays;
-        try (ScanResult scan = ScanResult.of(node, sourceEngine, spec.source(), draw)) {
+        try (ScanResult scan = scans.run(spec.source(), draw)) {
             scan.forEachReport(DrawResult.class, totals::add);
             boolean guessed = !rowsCounted;
             learnRows(totals.rows());
@@ -148,7 +176,9 @@ final class SourceSampler {
                     throw new FeedException(
                             "Every row to train on has a weight of 0, or one too small to count; mend the weights, or REFIT the model to their new size");
                 }
-                counts = Optional.of(totals.findings().plus(ofRowsLeftOut()).ofWholeSource(spec.encoding()));
+                counts = Optional.of(totals.findings()
+                        .plus(ofRowsLeftOut.orElse(Findings.NONE))
+                        .ofWholeSource(spec.encoding()));
             }
             if (!shuffle().equals(draw.window().shuffle()) || rows > draw.rowsMax()) {
                 LOG.info("Sampling again: the source has %d rows, far from what was expected", rows);
@@ -157,9 +187,9 @@ final class SourceSampler {
             if (draw.keyCounters().stream().anyMatch(size -> size > 0)) {
                 keys = Optional.of(totals.keys());
             }
-            var dealing = new Dealing(node, scan, draw.window());
+            var dealing = new Dealing(node, scan);
             if (draw.hashBuckets() > 0) {
-                totals.correct(dealing.tally(rows, totals.hashBytes()));
+                totals.correct(dealing.tally(draw.window(), rows, totals.hashBytes()));
                 rowsAllDiffer = totals.repeats().repeated() == 0;
             }
             if (!totals.covers(shape.start(first), shape.start(first + 1))) {
@@ -171,34 +201,32 @@ final class SourceSampler {
                 return Optional.of(index(draw, totals, scan.seal(totals.holders(), lease), lease));
             }
             if (totals.repeats().strays() == 0) {
-                return Optional.of(index(draw, totals, dealing.deal(totals.segmentBytes(), lease), lease));
+                return Optional.of(
+                        index(draw, totals, dealing.deal(draw.window(), totals.segmentBytes(), lease), lease));
             }
             strays = dealing.storeStrays(lease);
         }
-        return Optional.of(index(draw, totals, gather(draw, totals, strays, gatheredBytesMax, lease), lease));
-    }
-
-    private Findings ofRowsLeftOut() {
-        return spec.leftOut()
-                .map(query -> Findings.of(node, sourceEngine, query, spec.encoding()))
-                .orElse(Findings.NONE);
+        return Optional.of(index(draw, totals, gather(scans, draw, totals, strays, gatheredBytesMax, lease), lease));
     }
 
     private List<SealedPiece> gather(
-            SourceScan.Draw draw, DrawTotals totals, List<StrayRows.Stored> strays, long bytesMax, Lease lease) {
+            ScanRunner scans,
+            SourceScan.Draw draw,
+            DrawTotals totals,
+            List<StrayRows.Stored> strays,
+            long bytesMax,
+            Lease lease) {
         long bytes = totals.bytesWithStrays();
         int rounds = Math.clamp(Math.ceilDiv(bytes, bytesMax), 1, draw.hashBuckets());
-        int buckets = buckets(bytes / rounds, BYTES_IN_A_BUCKET);
+        int buckets = Bucketing.bucketsOfBytes(bytes / rounds);
         LOG.info(
                 "Sampling again: %d different rows of the source repeat; scans: %d",
                 totals.repeats().repeated(), rounds);
         List<SealedPiece> pieces = new ArrayList<>();
         for (int round = 0; round < rounds; round++) {
             var task = new SourceScan.Gather(draw, strays, round, rounds, buckets);
-            try (ScanResult scan = ScanResult.of(node, sourceEngine, spec.source(), task)) {
-                long[] bucketBytes = new long[buckets];
-                scan.forEachReport(long[].class, (_, ofNode) -> DrawTotals.addUp(bucketBytes, ofNode));
-                pieces.addAll(new Dealing(node, scan, draw.window()).deal(bucketBytes, lease));
+            try (ScanResult scan = scans.run(spec.source(), task)) {
+                pieces.addAll(new Dealing(node, scan).deal(draw.window(), scan.sumOfReports(buckets), lease));
             }
         }
         return pieces;

@@ -72,6 +72,10 @@ record SpoolIndex(
         return pieces.stream().mapToLong(piece -> piece.file().size()).sum();
     }
 
+    long drawnRows() {
+        return starts[window.size()] - starts[0];
+    }
+
     long firstIteration() {
         return Math.ceilDiv(starts[0], shape.batchSize()) + 1;
     }

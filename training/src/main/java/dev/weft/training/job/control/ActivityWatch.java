@@ -25,6 +25,9 @@ public final class ActivityWatch {
     /** The time between two looks at a query, since reading its statistics is not free. */
     static final Duration LOOK_GAP = Duration.ofSeconds(2);
 
+    /** One fault can cost two tries, if the second begins before the node is known to be down. */
+    private static final int FRUITLESS_TRIES_MAX = 2;
+
     private static final long ASKING_GAP_MILLIS = 100;
 
     private final Clock clock;
@@ -100,8 +103,19 @@ public final class ActivityWatch {
 
     public JobStatus amend(JobStatus status) {
         return stall.filter(_ -> status.activity().equals(activity))
+                .or(() -> startingOver(status))
                 .map(status::withStall)
                 .orElse(status);
+    }
+
+    private Optional<String> startingOver(JobStatus status) {
+        int tries = progress.fruitlessTries();
+        return status.activity()
+                .filter(_ ->
+                        tries > FRUITLESS_TRIES_MAX && status.stalledBecause().isEmpty())
+                .map(_ ->
+                        "A scan of the source has started over %d times, and has kept nothing since; the gateway's log has the faults"
+                                .formatted(tries));
     }
 
     /** The time for which this gateway has been watching. It leaves out most of a pause, in which the work could not get on. */

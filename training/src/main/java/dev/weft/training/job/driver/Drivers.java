@@ -18,6 +18,7 @@ import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.JobDrawings;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.search.SearchDriver;
 import dev.weft.training.scoring.Validator;
@@ -218,7 +219,16 @@ public final class Drivers implements AutoCloseable {
                 .filter(_ -> job.trainsTrial())
                 .map(trial -> searches.get(trial.search()))
                 .map(search -> new Driver(cluster, store, search::feedOf, search.validator(), clusterPlanner, job))
-                .orElseGet(() -> new Driver(cluster, store, feeds::open, validator, clusterPlanner, job));
+                .orElseGet(() -> {
+                    var drawings = new JobDrawings(cluster.catalog(), job);
+                    return new Driver(
+                            cluster,
+                            store,
+                            spec -> feeds.open(spec, drawings),
+                            validator.keepingIn(drawings),
+                            clusterPlanner,
+                            job);
+                });
     }
 
     @Override

@@ -274,6 +274,7 @@ public final class Jobs {
                 edit.apply(),
                 job.ended(new Job.Ending(now, result.or(() -> latest), error, objection.isEmpty(), objection)));
 
+        JobDrawings.delete(transaction, job.id());
         job.search().ifPresent(_ -> Searches.clear(transaction, job));
         List<Job> ended =
                 all(snapshot).stream().filter(other -> !other.isActive()).toList();

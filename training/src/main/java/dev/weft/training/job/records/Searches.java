@@ -317,7 +317,8 @@ public final class Searches {
 
     /** Deletes all that a search's trials have, as it ends. Without their records, their jobs can commit nothing more. */
     static void clear(Transaction.Builder change, Job job) {
-        jobsOf(change.snapshot(), job).forEach(other -> change.delete(Jobs.key(other.id())));
+        jobsOf(change.snapshot(), job)
+                .forEach(other -> JobDrawings.delete(change, other.id()).delete(Jobs.key(other.id())));
         Versions.prefixesUnder(idOf(job)).forEach(change::deleteUnder);
     }
 

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * Ends the jobs that an upgrade finds running, each at its last commit. A job's versions must all follow from one recipe, and
- * another release may not compute the same from it. Its spools go with the leases of the driver that made them.
+ * another release may not compute the same from it.
  */
 public final class UpgradedJobs {
     private UpgradedJobs() {}

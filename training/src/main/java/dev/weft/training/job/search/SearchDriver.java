@@ -21,6 +21,7 @@ import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.JobDrawings;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.Search;
 import dev.weft.training.job.records.Searches;
@@ -84,9 +85,11 @@ public final class SearchDriver implements AutoCloseable {
         this.store = store;
         this.planner = planner;
         this.run = new RunId(job.id(), job.attempt());
+        var drawings = new JobDrawings(cluster.catalog(), job);
         this.validator = new SharedInputs.SharedRows(
-                validator, () -> recorded().flatMap(Job::search).flatMap(Search::heldOut));
-        this.inputs = new SharedInputs(job, store, feeds, planner);
+                validator.keepingIn(drawings),
+                () -> recorded().flatMap(Job::search).flatMap(Search::heldOut));
+        this.inputs = new SharedInputs(job, store, spec -> feeds.open(spec, drawings), planner);
         this.curfew = new SearchCurfew(
                 cluster.clock(),
                 job.terms()

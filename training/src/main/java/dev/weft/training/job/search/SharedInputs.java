@@ -8,7 +8,6 @@ import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.Feed;
-import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
 import dev.weft.training.job.layout.ClusterPlanner;
@@ -23,6 +22,7 @@ import dev.weft.training.version.Version;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The one feed and the one sample of held-out rows that all of a search's trials use. */
@@ -35,12 +35,12 @@ final class SharedInputs implements AutoCloseable {
 
     private final Job job;
     private final Store store;
-    private final Feeds feeds;
+    private final Function<FeedSpec, Feed> feeds;
     private final Supplier<Long> rowsExpected;
     private Optional<Feed> byRow = Optional.empty();
     private boolean closed;
 
-    SharedInputs(Job job, Store store, Feeds feeds, ClusterPlanner planner) {
+    SharedInputs(Job job, Store store, Function<FeedSpec, Feed> feeds, ClusterPlanner planner) {
         this.job = job;
         this.store = store;
         this.feeds = feeds;
@@ -177,7 +177,7 @@ final class SharedInputs implements AutoCloseable {
             throw new CancellationException("The search is over");
         }
         byRow = byRow.or(() ->
-                Optional.of(feeds.open(new FeedSpec(spec.source(), spec.encoding(), spec.seed(), 1, spec.leftOut()))));
+                Optional.of(feeds.apply(new FeedSpec(spec.source(), spec.encoding(), spec.seed(), 1, spec.leftOut()))));
         return byRow.orElseThrow();
     }
 

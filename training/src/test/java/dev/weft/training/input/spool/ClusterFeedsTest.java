@@ -10,8 +10,8 @@ import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.LowestRows;
-import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import java.io.IOException;
@@ -176,7 +176,7 @@ final class ClusterFeedsTest {
     void aSpoolOutlivesOneOfItsNodes() {
         start(LARGE, row -> row);
         int[] expected = read(1, 1, 1);
-        try (Feed feed = cluster.feeds.getFirst().open(spec);
+        try (Feed feed = cluster.feeds.getFirst().open(spec, Drawings.NONE);
                 BatchReader reader = cluster.feeds.get(1).reader()) {
             reader.add(feed.spool(1, 1));
             cluster.nodes.getLast().close();
@@ -191,7 +191,7 @@ final class ClusterFeedsTest {
         start(rows, row -> row);
         table.width = 64;
         fit();
-        try (Feed feed = cluster.feeds.getFirst().open(spec);
+        try (Feed feed = cluster.feeds.getFirst().open(spec, Drawings.NONE);
                 BatchReader reader = cluster.feeds.get(1).reader()) {
             reader.add(feed.spool(1, rows / BATCH));
             batch(reader, 1);
@@ -216,13 +216,12 @@ final class ClusterFeedsTest {
     @EnabledOnOs(OS.LINUX)
     void heldOutRowsThatComeBackDamagedDuringTheScanAreNotStored() {
         start(4 * BATCH, row -> row);
-        table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "holdout-", 2);
+        // The first scan is for repeated rows.
+        table.afterEachScan = () -> table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "holdout-", 2);
         var hold = new SourceScan.Hold(spec.encoding(), 7, 4 * BATCH, 0);
         try (OpenLease open = cluster.stores.getFirst().openLease("held-out rows")) {
             assertThatThrownBy(() -> LowestRows.of(
-                            hold,
-                            task -> ScanResult.of(cluster.nodes.getFirst(), table, spec.source(), task),
-                            open.lease()))
+                            hold, task -> cluster.feeds.getFirst().scans().run(spec.source(), task), open.lease()))
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContaining("came back damaged");
         }

@@ -15,6 +15,7 @@ import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.Spool;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -73,7 +74,7 @@ final class FeedCluster implements AutoCloseable {
     int[] read(FeedSpec spec, int first, int iterations, int atATime) {
         int size = spec.batchSize();
         int[] values = new int[iterations * size];
-        try (Feed feed = feeds.getFirst().open(spec);
+        try (Feed feed = feeds.getFirst().open(spec, Drawings.NONE);
                 BatchReader reader = feeds.get(1).reader()) {
             Spool spool = null;
             for (int iteration = first; iteration < first + iterations; iteration++) {

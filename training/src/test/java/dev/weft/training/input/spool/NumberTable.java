@@ -7,7 +7,9 @@ import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.scan.ScanLane;
+import dev.weft.training.input.scan.SourceCut;
 import dev.weft.training.input.scan.SourceEngine;
+import dev.weft.training.input.scan.SourcePart;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
 import dev.weft.training.source.FrozenQuery;
@@ -32,6 +34,7 @@ final class NumberTable implements SourceEngine {
     int rows;
     int storedRows;
     int scans;
+    long rowsRead;
     /** How many columns hold the same numbers. */
     int width = 1;
 
@@ -47,11 +50,28 @@ final class NumberTable implements SourceEngine {
     }
 
     @Override
-    public Map<String, Long> scan(FrozenQuery source, SourceScan scan) {
+    public SourceCut cut(FrozenQuery source, SourceScan.Task task, int partsWanted) {
         scans++;
+        return new SourceCut(List.of(""), List.of(), partsWanted);
+    }
+
+    @Override
+    public double heldBytesMax() {
+        return Double.POSITIVE_INFINITY;
+    }
+
+    /** It knows every row's number, and so leaves nothing to the queries that number copies. */
+    @Override
+    public Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
+        if (part.numbered()) {
+            return Map.of();
+        }
         List<Integer> starts = new ArrayList<>();
         for (int start = 0; start < rows; start += PAGE_ROWS) {
-            starts.add(start);
+            int share = start / PAGE_ROWS % part.cut().shares();
+            if (part.fromShare() <= share && share < part.toShare()) {
+                starts.add(start);
+            }
         }
         Collections.shuffle(starts);
         List<String> nodes = List.copyOf(scanners.keySet());
@@ -69,6 +89,7 @@ final class NumberTable implements SourceEngine {
                     copyNumbers.map(numbers -> new Numbers(start, row -> numbers[row], hashOfValue)),
                     Map.of()));
             lane.finish();
+            rowsRead += size;
             counts.merge(node, (long) size, Long::sum);
         }
         afterEachScan.run();

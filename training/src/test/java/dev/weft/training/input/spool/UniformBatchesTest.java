@@ -18,7 +18,6 @@ import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.LowestRows;
-import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FeedSpec;
 import java.nio.file.Path;
@@ -197,9 +196,7 @@ final class UniformBatchesTest {
         IntStream.Builder values = IntStream.builder();
         try (OpenLease open = store.openLease("held-out rows")) {
             for (FileRef file : LowestRows.of(
-                            hold,
-                            task -> ScanResult.of(cluster.nodes.getFirst(), table, spec.source(), task),
-                            open.lease())
+                            hold, task -> cluster.feeds.getFirst().scans().run(spec.source(), task), open.lease())
                     .files()) {
                 StoredRows rows = StoredRows.read(table.columns(spec.source()), store.readAll(file));
                 for (int row = 0; row < rows.page().size(); row++) {

@@ -9,6 +9,7 @@ import dev.weft.sql.tables.catalog.TableHistory;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.store.group.CopyGroup;
+import dev.weft.training.job.records.JobDrawings;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.Searches;
 import dev.weft.training.model.Models;
@@ -42,6 +43,7 @@ public record BackupListing(
                             "away/",
                             "store/",
                             "job/",
+                            JobDrawings.PREFIX,
                             "hold/",
                             "costs",
                             "restore/",

@@ -35,11 +35,10 @@ public final class FeedExtension implements Extension {
     public FeedExtension(ClusterNode node, Store store, Access access, Scorers scorers, Path nodeDirectory) {
         database = new SourceDatabase(store, node.catalog()::now);
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
-        validator = new ClusterValidator(node, store, scorers, database);
-        predictionCheck = new PredictionCheck(node, store, scorers, database);
+        validator = new ClusterValidator(node, store, scorers, database, feeds.scans());
+        predictionCheck = new PredictionCheck(feeds.scans(), store, scorers, database);
         functions = List.of(
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningStep),
-                new HashesFunction(store, database::runningStep),
                 new RepeatsFunction(store, database::runningStep),
                 new SealedSourceFunction(),
                 new TrainingBatchFunction(
@@ -48,6 +47,10 @@ public final class FeedExtension implements Extension {
 
     public Feeds feeds() {
         return feeds;
+    }
+
+    public boolean holdsScannedRows() {
+        return feeds.scanner().holdsRows();
     }
 
     public PredictionCheck predictionCheck() {

@@ -6,7 +6,6 @@ import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.
 import static io.trino.spi.function.table.TableFunctionProcessorState.Processed.usedInput;
 import static io.trino.spi.type.BigintType.BIGINT;
 
-import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.models.input.cells.Retyping;
 import dev.weft.sql.spi.function.Processors;
@@ -19,6 +18,7 @@ import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.scan.CopyNumbering;
+import dev.weft.training.input.scan.RepeatedHashes.Buckets;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.Block;

@@ -7,7 +7,6 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.models.input.cells.Retyping;
 import dev.weft.sql.spi.function.Processors;
@@ -20,6 +19,7 @@ import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.scan.CopyNumbering;
+import dev.weft.training.input.scan.RepeatedHashes.Buckets;
 import dev.weft.training.input.scan.ScanLane;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;

@@ -3,11 +3,11 @@ package dev.weft.sql.models.input;
 import static io.trino.spi.StandardErrorCode.PERMISSION_DENIED;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
-import dev.weft.sql.models.input.RepeatedHashes.Buckets;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.training.encoding.ColumnSpelling;
+import dev.weft.training.input.scan.RepeatedHashes.Buckets;
 import dev.weft.training.input.scan.SourceScan;
 import io.trino.spi.TrinoException;
 import io.trino.spi.function.table.Argument;

@@ -10,7 +10,9 @@ import dev.weft.store.Store;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.scan.SourceCut;
 import dev.weft.training.input.scan.SourceEngine;
+import dev.weft.training.input.scan.SourcePart;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.model.Model;
 import dev.weft.training.source.FrozenQuery;
@@ -90,8 +92,18 @@ final class SourceDatabase implements SourceEngine {
     }
 
     @Override
-    public Map<String, Long> scan(FrozenQuery source, SourceScan scan) {
-        return scans.scan(source, scan);
+    public SourceCut cut(FrozenQuery source, SourceScan.Task task, int partsWanted) {
+        return scans.cut(source, task, partsWanted);
+    }
+
+    @Override
+    public double heldBytesMax() {
+        return queries.engine().heldBytesMax();
+    }
+
+    @Override
+    public Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
+        return scans.scan(source, scan, part);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.cells.InputColumns;
+import dev.weft.sql.spi.query.FileShare;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -120,11 +122,16 @@ final class SourceQueries {
     }
 
     List<List<Object>> rows(FrozenQuery source, String sql) {
+        return rows(source, sql, Optional.empty());
+    }
+
+    List<List<Object>> rows(FrozenQuery source, String sql, Optional<FileShare> share) {
         Map<String, String> properties = new HashMap<>(PROPERTIES);
         if (!isLarge(source)) {
             properties.put(InternalQuery.JOINING_NODES, String.valueOf(InternalQuery.JOINING_NODES_USUAL));
         }
-        return translated(() -> engine().rows(statement(source, sql).with(properties)));
+        return translated(
+                () -> engine().rows(statement(source, sql).with(properties).limitedTo(share)));
     }
 
     InternalQueries engine() {

@@ -2,11 +2,11 @@ package dev.weft.sql.models.input;
 
 import static dev.weft.sql.models.input.SourceStatements.quoted;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import dev.weft.sql.models.input.RepeatedHashes.Buckets;
+import dev.weft.sql.spi.query.FileShare;
+import dev.weft.sql.spi.query.QueryEstimate;
 import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.input.scan.CopyNumbering;
+import dev.weft.training.input.scan.SourceCut;
+import dev.weft.training.input.scan.SourcePart;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
 import io.airlift.log.Logger;
@@ -19,20 +19,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Carries out a scan as one query or several: one for each slice of the source, and more if copies must be numbered. */
+/** Divides a source into parts, and carries out the query that hands one of them to a scan. */
 final class SourceScans {
     private static final Logger LOG = Logger.get(SourceScans.class);
 
     /** A scan of fewer stored rows is over before a node has warmed up. */
     private static final long LONG_SCAN_ROWS = 10_000_000;
 
-    private static final int SOURCES_KEPT = 64;
-
-    private record NumberedSource(FrozenQuery source, CopyNumbering numbering) {}
-
-    /** Spares a job's later scans the counting. They would find the same, so nothing is stored. */
-    private final Cache<NumberedSource, RepeatedHashes> counted =
-            CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build();
+    /** What all parts read again, such as the small side of a join, may add this share to a scan. */
+    private static final double READ_AGAIN_MAX = 0.1;
 
     /** The query that each scan is at, by the scan's id. */
     private final Map<String, ScanStep> running = new ConcurrentHashMap<>();
@@ -47,68 +42,57 @@ final class SourceScans {
         return Optional.ofNullable(running.get(id));
     }
 
-    Map<String, Long> scan(FrozenQuery source, SourceScan scan) {
+    SourceCut cut(FrozenQuery source, SourceScan.Task task, int wanted) {
         if (queries.storedRows(source) >= LONG_SCAN_ROWS) {
             awaitStartingNodes();
         }
-        Map<String, Long> rowsByNode = new HashMap<>();
-        RepeatedHashes repeated = repeatedHashes(source, scan);
-        var singleRows = new ScanStep(scan, repeated.all(), false);
-        for (String slice : slices(source, scan)) {
-            handOver(source, singleRows, slice, rowsByNode);
-            for (Buckets part : repeated.parts(queries.engine().heldBytesMax())) {
-                var step = new ScanStep(scan, part, true);
-                handOver(source, step, RepeatsFunction.numbered(step, slice), rowsByNode);
+        List<String> slices = slices(source, task, 1);
+        if (slices.size() == 1 && wanted > 1) {
+            QueryEstimate whole = queries.estimate(source, slices.getFirst());
+            double divided = whole.divisible().values().stream()
+                    .mapToDouble(Double::doubleValue)
+                    .sum();
+            int shares = Math.clamp(
+                    (long) (1 + READ_AGAIN_MAX * divided / Math.max(1, whole.scannedBytes() - divided)), 1, wanted);
+            List<String> finer = shares == wanted ? slices : slices(source, task, wanted);
+            if (finer.size() <= shares) {
+                return new SourceCut(slices, List.copyOf(whole.divisible().keySet()), shares);
             }
+            slices = finer;
+        }
+        if (slices.size() > 1) {
+            LOG.info("Reading a source in %d slices", slices.size());
+        }
+        return SourceCut.into(slices);
+    }
+
+    Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
+        var step = new ScanStep(scan, part.repeated(), part.numbered());
+        SourceCut cut = part.cut();
+        String slice = cut.slices().get(part.slice());
+        String sql = "SELECT * FROM "
+                + step.call(ScanFunction.NAME, part.numbered() ? RepeatsFunction.numbered(step, slice) : slice);
+        Optional<FileShare> share = Optional.of(
+                        new FileShare(cut.tables(), part.fromShare(), part.toShare(), cut.shares()))
+                .filter(some -> some.to() - some.from() < some.shares());
+        Map<String, Long> rowsByNode = new HashMap<>();
+        running.put(scan.id(), step);
+        try {
+            queries.rows(source, sql, share)
+                    .forEach(row -> rowsByNode.merge((String) row.get(0), (Long) row.get(1), Long::sum));
+        } finally {
+            running.remove(scan.id());
         }
         return rowsByNode;
-    }
-
-    private void handOver(FrozenQuery source, ScanStep step, String rows, Map<String, Long> rowsByNode) {
-        run(source, step, "SELECT * FROM " + step.call(ScanFunction.NAME, rows))
-                .forEach(row -> rowsByNode.merge((String) row.get(0), (Long) row.get(1), Long::sum));
-    }
-
-    private List<List<Object>> run(FrozenQuery source, ScanStep step, String sql) {
-        running.put(step.scan().id(), step);
-        try {
-            return queries.rows(source, sql);
-        } finally {
-            running.remove(step.scan().id());
-        }
-    }
-
-    /** Finds the rows that need numbers. Every other row is its own first copy, and is handed over where it is read. */
-    private RepeatedHashes repeatedHashes(FrozenQuery source, SourceScan scan) {
-        var repeated = new RepeatedHashes();
-        if (scan.task().numbering().isEmpty()) {
-            return repeated;
-        }
-        var key = new NumberedSource(source, scan.task().numbering().get());
-        RepeatedHashes known = counted.getIfPresent(key);
-        if (known != null) {
-            return known;
-        }
-        var step = new ScanStep(scan, Buckets.NONE, false);
-        List<String> slices = slices(source, scan);
-        for (String slice : slices) {
-            repeated.search(
-                    step.call(HashesFunction.NAME, slice),
-                    sql -> run(source, step, sql),
-                    key.numbering().expectedRows(queries.storedRows(source)) / slices.size(),
-                    queries.engine().heldBytesMax());
-        }
-        counted.put(key, repeated);
-        return repeated;
     }
 
     /**
      * The columns that a scan reads, in a form in which a query around them can name each, and changes no tie. A column that a table
      * has gained since the model was created is left out, so it breaks no tie, and all copies of a row are in one slice.
      */
-    private String sealed(FrozenQuery source, SourceScan scan) {
+    private String sealed(FrozenQuery source, SourceScan.Task task) {
         List<SourceColumn> all = queries.columns(source);
-        List<Integer> read = scan.task().columns().stream()
+        List<Integer> read = task.columns().stream()
                 .map(name -> SourceColumn.positionOf(name, all))
                 .sorted()
                 .toList();
@@ -127,19 +111,15 @@ final class SourceScans {
         return quoted(positions.map(position -> "c" + position).toList());
     }
 
-    private List<String> slices(FrozenQuery source, SourceScan scan) {
+    private List<String> slices(FrozenQuery source, SourceScan.Task task, int wanted) {
         if (!queries.isLarge(source)) {
             return List.of(source.query().sql());
         }
         var slicer = new SourceSlicer(
-                sealed(source, scan),
+                sealed(source, task),
                 sql -> queries.estimate(source, sql),
                 queries.engine().heldBytesMax());
-        List<String> slices = slicer.queries();
-        if (slices.size() > 1) {
-            LOG.info("Reading a source in %d slices, so that its joins fit in memory", slices.size());
-        }
-        return slices;
+        return slicer.queries(wanted);
     }
 
     private void awaitStartingNodes() {

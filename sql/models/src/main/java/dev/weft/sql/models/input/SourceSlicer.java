@@ -20,6 +20,9 @@ final class SourceSlicer {
     /** Halves must hold less than this many times their whole together. Otherwise most of it, such as a small table, is in both. */
     private static final double HELD_IN_HALVES_MAX = 1.5;
 
+    /** Halves that are made only so that a fault costs less may read this many times their whole. */
+    private static final double READ_IN_HALVES_MAX = 1.05;
+
     /**
      * The rows whose column is at least {@code from} and less than {@code to}. An absent bound is open, and the NULLs belong to
      * the first slice.
@@ -49,19 +52,24 @@ final class SourceSlicer {
         this.heldBytesMax = heldBytesMax;
     }
 
-    /** Returns queries that together give the source's rows. That is just the source if it fits, or if no column helps. */
-    List<String> queries() {
+    /**
+     * Returns queries that together give the source's rows. That is just the source if it fits, or if no column helps.
+     *
+     * @param wanted it is cut into about so many even if it fits, as far as that reads no more
+     */
+    List<String> queries(int wanted) {
         QueryEstimate whole = estimates.apply(source);
-        if (whole.heldBytes() <= heldBytesMax) {
+        if (whole.heldBytes() <= heldBytesMax && wanted == 1) {
             return List.of(source);
         }
         // The column that reads least is one that the large tables are stored in the order of, if there is any.
         Optional<List<Part>> best = whole.wholeNumbers().entrySet().stream()
                 .limit(CANDIDATES_MAX)
                 .flatMap(column -> halves(everything(column.getKey(), column.getValue(), whole)).stream())
+                .filter(halves -> whole.heldBytes() > heldBytesMax || readNoMore(halves, whole))
                 .min(Comparator.comparingDouble(SourceSlicer::cost));
         List<String> queries = new ArrayList<>();
-        best.ifPresent(halves -> halves.forEach(half -> cut(half, 1, queries)));
+        best.ifPresent(halves -> halves.forEach(half -> cut(half, 1, wanted, queries)));
         return best.isPresent() ? queries : List.of(source);
     }
 
@@ -76,11 +84,21 @@ final class SourceSlicer {
                 .sum();
     }
 
-    private void cut(Part part, int halvings, List<String> queries) {
+    private static boolean readNoMore(List<Part> halves, QueryEstimate whole) {
+        return halves.stream().mapToDouble(half -> half.estimate.scannedBytes()).sum()
+                <= READ_IN_HALVES_MAX * whole.scannedBytes();
+    }
+
+    private void cut(Part part, int halvings, int wanted, List<String> queries) {
         boolean tooLarge = part.estimate.heldBytes() > heldBytesMax && halvings < HALVINGS_MAX;
-        Optional<List<Part>> halves = tooLarge ? halves(part) : Optional.empty();
+        Optional<List<Part>> halves = tooLarge
+                ? halves(part)
+                : (2 << halvings) <= wanted
+                        ? halves(part).filter(both -> readNoMore(both, part.estimate))
+                        : Optional.empty();
         halves.ifPresentOrElse(
-                both -> both.forEach(half -> cut(half, halvings + 1, queries)), () -> queries.add(queryOf(part.slice)));
+                both -> both.forEach(half -> cut(half, halvings + 1, wanted, queries)),
+                () -> queries.add(queryOf(part.slice)));
     }
 
     /**

@@ -8,7 +8,7 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QueryEstimate;
-import dev.weft.training.input.scan.CopyNumbering;
+import dev.weft.training.input.scan.SourceCut;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -17,61 +17,51 @@ import io.trino.spi.statistics.DoubleRange;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 final class SourceDatabaseTest {
     private static final FrozenQuery TODAYS = new FrozenQuery(
             new SourceQuery("", "weft", "main", "ann"), Json.write(FrozenTables.NONE), List.of(), List.of(), 0);
 
-    /** This engine expects a source to fit in memory, and its numbered copies to fit only in slices. */
     @Test
-    void theNumberingOfCopiesHasNoSayInHowASourceIsSliced() {
-        assertThat(queriesOfTwoScans(List.of(List.of(0L, 1L, 1L))))
-                .filteredOn(sql -> sql.contains(ScanStep.COPY))
-                .hasSize(2);
+    void aSourceThatFitsInMemoryIsCutOnlyIfPartsAreWanted() {
+        assertThat(cut(1, Map.of("main.t", 1000.0), 1000))
+                .isEqualTo(SourceCut.into(cut(1, Map.of(), 1000).slices()));
+        assertThat(cut(8, Map.of("main.t", 1000.0), 1000).shares()).isEqualTo(8);
     }
 
     @Test
-    void aSourceWithoutCopiesIsCountedOnceAndNeverNumbered() {
-        assertThat(queriesOfTwoScans(List.of()))
-                .hasSize(3)
-                .noneMatch(sql -> sql.contains(ScanStep.COPY))
-                .filteredOn(sql -> sql.contains(HashesFunction.NAME))
-                .hasSize(1);
+    void whatEveryPartWouldReadAgainLimitsTheParts() {
+        assertThat(cut(8, Map.of("main.t", 970.0), 1000).shares()).isEqualTo(4);
+        SourceCut ofEqualSides = cut(8, Map.of("main.t", 500.0), 1000);
+        assertThat(ofEqualSides.shares()).isOne();
+        assertThat(ofEqualSides.slices()).hasSize(1);
     }
 
-    private static List<String> queriesOfTwoScans(List<List<Object>> repeatedHashes) {
+    @Test
+    void aJoinOfTablesInTheOrderOfItsKeyIsCutIntoSlicesThatReadNoMore() {
+        assertThat(cut(8, Map.of("main.t", 500.0), 500).slices()).hasSize(2);
+    }
+
+    /** This engine's source reads 1,000 bytes and fits in memory. Any slice of it reads so many. */
+    private static SourceCut cut(int wanted, Map<String, Double> divisible, double readBySlice) {
         var description = new InternalQueries.Description(
                 List.of(new ColumnMetadata("k", BIGINT)), List.of(), List.of(), FrozenTables.NONE, List.of());
-        List<String> queries = new ArrayList<>();
-        SourceDatabase database = over((_, method, arguments) -> {
-            String sql = arguments == null ? "" : ((InternalQuery) arguments[0]).sql();
-            return switch (method.getName()) {
-                case "heldBytesMax" -> 1000.0;
-                case "describe" -> description;
-                case "estimate" ->
-                    new QueryEstimate(
-                            0,
-                            sql.contains("feed_") && !sql.contains("WHERE") ? 2000 : 500,
-                            0,
-                            Map.of("k", new DoubleRange(0, 4)));
-                default -> {
-                    queries.add(sql);
-                    yield sql.contains(HashesFunction.NAME) ? repeatedHashes : List.of();
-                }
-            };
+        SourceDatabase database = over((_, method, arguments) -> switch (method.getName()) {
+            case "heldBytesMax" -> 1000.0;
+            case "describe" -> description;
+            default ->
+                ((InternalQuery) arguments[0]).sql().contains("WHERE")
+                        ? new QueryEstimate(readBySlice, 250, 0, Map.of(), divisible)
+                        : new QueryEstimate(1000, 500, 0, Map.of("k", new DoubleRange(0, 100)), divisible);
         });
         String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
-        var source = new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0);
-        var numbering = new CopyNumbering(List.of("k"), Optional.empty(), Optional.empty(), 1, 0);
-        var task = new SourceScan.Validate(null, List.of("k"), Optional.of(numbering));
-        database.scan(source, new SourceScan("first", task));
-        database.scan(source, new SourceScan("second", task));
-        return queries;
+        return database.cut(
+                new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0),
+                new SourceScan.Sample(List.of("k"), Map.of(), 1),
+                wanted);
     }
 
     private static SourceDatabase over(InvocationHandler engine) {

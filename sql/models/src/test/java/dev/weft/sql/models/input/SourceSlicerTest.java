@@ -48,14 +48,15 @@ final class SourceSlicerTest {
     @Test
     @KnownBug(value = "source-joined-by-text-is-not-sliced", failsWith = "the slices of a join by text")
     void aSourceWhoseOnlyKeyIsTextIsSlicedToo() {
-        assertThat(conditions(500, sql -> new QueryEstimate(5000, sql.contains("WHERE") ? 500 : 1000, 0, Map.of())))
+        assertThat(conditions(
+                        500, sql -> new QueryEstimate(5000, sql.contains("WHERE") ? 500 : 1000, 0, Map.of(), Map.of())))
                 .as("the slices of a join by text")
                 .hasSizeGreaterThan(1);
     }
 
     private static List<String> conditions(double heldBytesMax, Function<String, QueryEstimate> estimates) {
         return new SourceSlicer("source", estimates, heldBytesMax)
-                .queries().stream()
+                .queries(1).stream()
                         .map(sql -> sql.replaceAll("(?s).* WHERE ", ""))
                         .toList();
     }
@@ -63,7 +64,8 @@ final class SourceSlicerTest {
     private static QueryEstimate estimate(String sql, double heldBytes, int outerSides) {
         Map<String, DoubleRange> columns = new LinkedHashMap<>();
         List.of("customer", "id").forEach(column -> columns.put(column, new DoubleRange(0, 800)));
-        return new QueryEstimate(5000 * (sql.contains("\"id\"") ? share(sql) : 1), heldBytes, outerSides, columns);
+        return new QueryEstimate(
+                5000 * (sql.contains("\"id\"") ? share(sql) : 1), heldBytes, outerSides, columns, Map.of());
     }
 
     private static double share(String sql) {

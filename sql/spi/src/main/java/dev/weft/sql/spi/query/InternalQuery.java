@@ -20,7 +20,8 @@ public record InternalQuery(
         FrozenTables frozen,
         Set<String> rechecked,
         Optional<Snapshot> snapshot,
-        Map<String, String> properties) {
+        Map<String, String> properties,
+        Optional<FileShare> share) {
     /** The session property under which a query gives the same rows every time, or is refused. */
     public static final String REPEATABLE = "repeatable_results";
 
@@ -35,7 +36,8 @@ public record InternalQuery(
     }
 
     public static InternalQuery of(String sql, QuerySettings settings) {
-        return new InternalQuery(sql, settings, FrozenTables.NONE, Set.of(), Optional.empty(), Map.of());
+        return new InternalQuery(
+                sql, settings, FrozenTables.NONE, Set.of(), Optional.empty(), Map.of(), Optional.empty());
     }
 
     /** A statement that does not depend on its settings. */
@@ -48,18 +50,22 @@ public record InternalQuery(
     }
 
     public InternalQuery reading(FrozenTables frozen) {
-        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
     }
 
     public InternalQuery rechecking(Set<String> rechecked) {
-        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
     }
 
     public InternalQuery at(Snapshot snapshot) {
-        return new InternalQuery(sql, settings, frozen, rechecked, Optional.of(snapshot), properties);
+        return new InternalQuery(sql, settings, frozen, rechecked, Optional.of(snapshot), properties, share);
     }
 
     public InternalQuery with(Map<String, String> properties) {
-        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
+    }
+
+    public InternalQuery limitedTo(Optional<FileShare> share) {
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
     }
 }

@@ -36,7 +36,8 @@ record QueryEstimator(StatsProvider statistics) {
                         .sum(),
                 nodes.stream().mapToDouble(this::heldBytes).sum(),
                 nodes.stream().mapToInt(QueryEstimator::outerSides).sum(),
-                wholeNumbers(root));
+                wholeNumbers(root),
+                new DivisibleTables(this::outputBytes).of(root));
     }
 
     private double heldBytes(PlanNode node) {

@@ -12,8 +12,8 @@ import java.util.Set;
 
 /** Refuses whatever may give other rows when it is run again on the same tables. */
 record RefuseNondeterminism() implements PlanOptimizer {
-    private static final Set<String> REPEATABLE_TABLE_FUNCTIONS = Set.of(
-            "feed_scan", "feed_hashes", BreakTies.KEYED_COPIES, UnsealSources.SEAL, "sequence", "exclude_columns");
+    private static final Set<String> REPEATABLE_TABLE_FUNCTIONS =
+            Set.of("feed_scan", BreakTies.KEYED_COPIES, UnsealSources.SEAL, "sequence", "exclude_columns");
 
     /**
      * The function behind {@code TRY}, which is allowed. Trino calls it nondeterministic only to keep its optimizer

@@ -21,6 +21,7 @@ import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
+import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -77,7 +78,7 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
-    public Feed open(FeedSpec spec) {
+    public Feed open(FeedSpec spec, Drawings drawings) {
         return new Feed() {
             @Override
             public Optional<RowCounts> counts() {
@@ -96,7 +97,7 @@ public final class ToyFeeds implements Feeds {
                 if (Plant.CHANGED_SOURCE.isIn(world)) {
                     store.discard(source);
                 }
-                long value = read(store, source);
+                long value = world.withPieces ? new ToyScan(world, store, drawings).read(source) : read(store, source);
                 OpenLease lease = store.openLease("spool");
                 try {
                     Spool spool = new Spool(

@@ -60,6 +60,9 @@ public final class World extends SimulatedWorld {
     /** Whether users search and often stop, scans for held-out rows may be long, and nodes both leave and lose their disks. */
     public boolean withSearches;
 
+    /** Whether sources are read slowly and in pieces, which are kept. */
+    public boolean withPieces;
+
     /** How often the long scans of each gateway, known by its store, have moved on. */
     public final Multiset<Store> signsOfScanning = HashMultiset.create();
 

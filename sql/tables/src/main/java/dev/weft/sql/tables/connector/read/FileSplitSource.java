@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.read;
 
+import dev.weft.sql.spi.query.FileShare;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
@@ -30,7 +31,14 @@ final class FileSplitSource implements ConnectorSplitSource {
     /** Before it places any split, a scan lists this many, to find out whether it is a light one. */
     private static final int SURVEYED_SPLITS_MAX = 8192;
 
+    /** A table of more files than this is shared out by whole files. Those of a smaller one are cut, so that every node has work in every share. */
+    private static final int CUT_FILES_MAX = 2048;
+
+    /** About the rows of a row group, which is the least that can be read. */
+    private static final int STRIPE_ROWS = 1 << 17;
+
     private final ScanHandle scan;
+    private final Optional<FileShare> share;
     private final TableVersion version;
     private final ManifestTree.Cursor cursor;
     private final Function<FileRef, List<HostAddress>> holders;
@@ -44,12 +52,14 @@ final class FileSplitSource implements ConnectorSplitSource {
     FileSplitSource(
             ScanHandle scan,
             TableVersion version,
+            Optional<FileShare> share,
             ManifestTree manifestTree,
             Function<FileRef, List<HostAddress>> holders,
             SplitPlacer placer,
             SplitSizes sizes,
             Executor executor) {
         this.scan = scan;
+        this.share = share;
         this.version = version;
         this.cursor = manifestTree.files(version.roots());
         this.holders = holders;
@@ -86,7 +96,7 @@ final class FileSplitSource implements ConnectorSplitSource {
         }
         if (!surveyed) {
             surveyed = true;
-            placer.survey(ready, exhausted);
+            placer.survey(ready, exhausted && share.isEmpty());
         }
         List<FileSplit> batch = Stream.generate(ready::poll)
                 .limit(Math.min(maxSize, ready.size()))
@@ -96,15 +106,32 @@ final class FileSplitSource implements ConnectorSplitSource {
     }
 
     private void cut(ManifestEntry entry) {
+        long size = entry.ref().size();
+        if (share.isEmpty()) {
+            cut(entry, 0, size, scan.work(entry));
+            return;
+        }
+        int shares = share.get().shares();
+        int stripes = version.files() > CUT_FILES_MAX
+                ? 1
+                : Math.clamp(Math.max(entry.tree().rows() / STRIPE_ROWS, size / FileSplit.WORK_MAX), 1, shares);
+        int first = Math.floorMod(entry.ref().checksum(), shares);
+        for (int stripe = 0; stripe < stripes; stripe++) {
+            int own = (first + stripe * shares / stripes) % shares;
+            if (share.get().from() <= own && own < share.get().to()) {
+                cut(entry, size * stripe / stripes, size * (stripe + 1) / stripes, scan.work(entry) / stripes);
+            }
+        }
+    }
+
+    private void cut(ManifestEntry entry, long from, long to, long work) {
         FileRef file = entry.ref();
-        long work = scan.work(entry);
         long pieces = sizes.piecesOf(work);
-        long length = Math.ceilDiv(file.size(), pieces);
+        long length = Math.ceilDiv(to - from, pieces);
         List<HostAddress> hosts = holders.apply(file);
         Map<String, Long> rowBytes = FileSplit.rowBytesOf(entry);
-        for (long start = 0; start < file.size(); start += length) {
-            ready.add(
-                    new FileSplit(file, start, Math.min(length, file.size() - start), work / pieces, rowBytes, hosts));
+        for (long start = from; start < to; start += length) {
+            ready.add(new FileSplit(file, start, Math.min(length, to - start), work / pieces, rowBytes, hosts));
         }
     }
 }

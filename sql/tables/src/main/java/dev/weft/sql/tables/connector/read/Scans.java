@@ -93,6 +93,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
                 new FileSplitSource(
                         scan,
                         stored.version(),
+                        handleResolver.scope(transaction, session).shareOf(scan.name()),
                         manifestTree,
                         file -> store.holders(file).stream().map(hosts).toList(),
                         placer(handleResolver.scope(transaction, session)),

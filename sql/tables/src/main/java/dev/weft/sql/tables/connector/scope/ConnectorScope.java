@@ -10,6 +10,7 @@ import dev.weft.cluster.catalog.CatalogReads;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.FileShare;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.statement.StatementScope;
@@ -194,6 +195,12 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
 
     public synchronized boolean isInternal() {
         return internal.isPresent();
+    }
+
+    /** The part of a table that the statement reads, if that is not all of it. */
+    public synchronized Optional<FileShare> shareOf(SchemaTableName table) {
+        return internal.flatMap(InternalQuery::share)
+                .filter(share -> share.tables().contains(table.toString()));
     }
 
     synchronized void serve(InternalQuery query) {

@@ -1,0 +1,71 @@
+# Keeping what was drawn
+
+## The problem
+
+A scan left its rows in the nodes' temporary files until its end, and the spool then hung on a lease of the leader's process. So any lost node began the scan again, and any new leader drew the spool again.
+Under a rolling restart, a scan of 19 s began six times in 166 s and never ended. On 400 nodes such a restart lasts four hours, and one read of 40 TB takes 500 s or more.
+
+## What a piece is
+
+A scan is a row of *units*, and each row of the source is in exactly one. A *piece* is what the nodes' collectors hold after some consecutive units, saved as one file for each node. Collectors add up in any order, so a piece needs no meaning of its own.
+
+| Units | When |
+|---|---|
+| Slices by ranges of a column | The joins do not fit in memory, as before. Now also if files cannot be shared out, and the slices read no more than the whole |
+| Shares of the files of some tables | Each result row comes from one row of those tables, and what every share reads again adds under a tenth |
+| The rows that repeat, to be numbered | After the others, if any repeat. These read a whole slice, since they must see all copies |
+
+`DivisibleTables` finds those tables in the plan, by a short list of operators that are safe. A table that is also read on the other side of a join, or below any other operator, is not divided. A file's share follows from its checksum, so
+it is the same on any nodes, and a filter that leaves only last month's files still fills every share evenly. Tables of up to 2,048 files have their files cut into stripes, so that each node has work in each share.
+
+The number of units follows from what `CREATE MODEL` took, at 4 s each and 32 at most. That overestimates a scan that reads few vectors or one month, so a piece that ends early makes the next up to eight times as long. Time decides only the pieces, and never a batch.
+A scan of one unit, and one that belongs to no job, runs as before.
+
+## Options
+
+Only the last was built. The others were dropped by arithmetic, for 400 nodes and 32 pieces.
+
+| Option | Why not |
+|---|---|
+| Let `weft away` wait for the whole scan | 400 stops would wait 500 s each, and a kill would still cost all |
+| Repeat only a dead node's splits | The best for a plain table. But behind a join no row belongs to a split, and a failed query leaves unknown parts of splits in the other nodes' collectors |
+| Let the pieces be the spool | 12,800 files of up to 4,096 offsets are an index of 400 MB on every node, and a segment would be 12,800 reads of 2.5 kB |
+| A record in the catalog for each piece, or a list of each piece's files | 12,800 references, or 300,000 |
+| A field in the job's own record | Every piece would conflict with opening an attempt, which is planned at the same time |
+| **Save the collectors; at the end, well nodes load all pieces and go on as before** | Counting, dealing, sealing and reading stay as they were, and the index is no larger |
+
+The price is that drawn rows are written twice, and that the last step is repeated whole after a fault. That step reads no source.
+
+## Records and leases
+
+`JobDrawings` is one record for each job, with a name and a file for each scan under way, each spool, and the held-out rows: about 100 bytes each. A scan's file is a manifest of its plan and of a manifest for each piece. The record is written only while the job's is active and unchanged.
+`Jobs.end` deletes it without a condition, which also takes a piece that was committed after the ending's snapshot. A new manifest is recorded only if the one that it extends is still there, so two leaders cannot name files that the other has let go.
+Pieces have two copies. One that cannot be read is dropped and read again, and never counts as a lost table.
+
+A draw's window rests on a guess at the rows and on the time left, so a new leader would plan another. It therefore takes the draw that has pieces, unless that skips a count which only the old leader had. A kept spool carries those counts.
+
+The search for repeated hashes was a query over the whole source, run again for each range that fitted in memory. No share of files could divide it. It is now a scan that shelves hashes, and its buckets are counted as a draw's are.
+
+`weft away` waits until a node's rows are stored. Each try of a scan moves rows, so no standstill showed; three tries in a row that keep nothing now count as a stall.
+
+## What it gave
+
+B201 and B202 hold: an announced stop in the midst of a sliced join costs no second scan, and a change of leader stops a job for 3 s and reads nothing. A holdout without an `id` reads 20 million rows 4.4 times, where it read them 11.2 times.
+
+## What is left
+
+- Nothing ran on more than five nodes.
+- A source that can be neither shared out nor sliced is one unit: an aggregation by scattered text keys, say, or an attached table with no ordered key. An announced stop waits for it, and a kill repeats it.
+- A kill repeats a whole piece, which is a thirty-second of a long scan, and not just the dead node's part.
+- `CREATE MODEL`, the count for `FOR n EPOCHS`, `training_batch`, and the checks of `holdout_rows = 0` keep nothing.
+- Pieces and spools are now named by the catalog. If both copies of one are lost, `system.lost_files` lists it until the job has dropped it.
+
+## How the next steps would build on it
+
+**One pass.** A collector that holds a draw, a hold and a census would save and load all three, with the holdout's condition as a column. The obstacle is numbering, which must precede the sides. Take every row for a first copy, as the draw does, and correct afterwards from the one shelf of hashes:
+for a repeated row, the count gives every copy's side, rank and segment. `SourceScan.Repeats` and the numbering queries then go, and a gather is needed only for strays. The hash should grow to 96 bits first, since 10¹¹ rows have 270 false repeats.
+
+**Drawing before the join.** Where the `id` comes from one table, a first scan of that table, in shares of files, chooses the ids. Its result is kept under a name, as the repeated hashes are. The join then has a small side, so `DivisibleTables` shares out the large one.
+An aggregation by the `id` needs the shares' partial rows brought together, which is what a gather does. Where keys are scattered, partition once: units of files shelve their rows by bucket, and a second scan's units are the buckets.
+
+**Drawing by class.** A draw would have a window and a count for each class. They add up as today's do, so pieces are unchanged. The classes' sizes are a guess that the scan checks, like the number of rows, and the recorded draw already outlives its leader.

@@ -1,0 +1,126 @@
+package dev.weft.acceptance.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
+import dev.weft.harness.Sql;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cluster that reads even small tables in pieces must train what one does that reads them whole. */
+@TestMethodOrder(MethodOrderer.MethodName.class)
+final class KeptSamplesTest {
+    private static final String TABLES = """
+            CREATE TABLE parcels WITH (bucketed_by = ARRAY['id'], bucket_count = 6) AS
+            SELECT n AS id, n % 50 AS depot, sin(n % 9000) AS x, n % 9000 % 97 = 0 AS lost FROM TABLE(sequence(1, 30000)) t(n);
+            CREATE TABLE depots WITH (bucketed_by = ARRAY['depot'], bucket_count = 3) AS SELECT n AS depot, cos(n) AS size FROM TABLE(sequence(10, 55)) t(n);
+            CREATE TABLE bulk AS SELECT n AS id, sin(n) AS x, n % 3 = 0 AS lost FROM TABLE(sequence(1, 600000)) t(n)""";
+
+    private static final String SCANS =
+            "SELECT count(*) FROM system.runtime.queries WHERE source = 'weft' AND state = 'FINISHED' AND query LIKE '%feed_scan%'";
+
+    private static LocalCluster cluster;
+    private static Sql whole;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.of(4)
+                .gateways(3)
+                .coresPerNode(1)
+                .javaOptions("-Dweft.scan-pieces=4")
+                .start();
+        whole = LocalCluster.shared().connectToNewSchema("kept_samples");
+        try (Sql sql = cluster.connect()) {
+            for (String table : Splitter.on(';').split(TABLES)) {
+                sql.execute(table);
+                whole.execute(table);
+            }
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        whole.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            4 | SELECT x, size, lost FROM parcels LEFT JOIN depots USING (depot)
+            4 | SELECT x, lost FROM parcels UNION ALL SELECT size, true FROM depots
+            1 | SELECT x, size, coalesce(lost, true) AS lost FROM parcels RIGHT JOIN depots USING (depot)
+            1 | SELECT x, size, coalesce(lost, true) AS lost FROM parcels FULL JOIN depots USING (depot)
+            1 | SELECT x, lost FROM parcels UNION ALL VALUES (0, true)
+            1 | SELECT x, lost FROM parcels WHERE depot NOT IN (SELECT id FROM parcels WHERE id < 9)
+            1 | SELECT x, sum(1e0) OVER (PARTITION BY depot) AS alike, lost FROM parcels
+            """)
+    void piecesHaveEveryRowOnce(int pieces, String source) {
+        try (Sql sql = cluster.connect(leader().index())) {
+            long before = sql.longValue(SCANS);
+            assertThat(train(sql, ") AS " + source, "")).isEqualTo(train(whole, ") AS " + source, ""));
+            assertThat(sql.longValue(SCANS) - before)
+                    .as("queries, with that of CREATE MODEL")
+                    .isEqualTo(pieces + 1);
+        }
+    }
+
+    @Test
+    void copiesInDifferentPiecesAreNumberedTogether() {
+        String definition =
+                ", sample_weight = 'w', holdout = 0.2, holdout_rows = 1000) AS SELECT x, 2 + x AS w, lost FROM parcels";
+        try (Sql sql = cluster.connect()) {
+            assertThat(train(sql, definition, "")).isEqualTo(train(whole, definition, ""));
+        }
+    }
+
+    private static LocalNode leader() {
+        try (Sql sql = cluster.connect()) {
+            String machine = (String) sql.value("SELECT machine FROM system.nodes WHERE leader");
+            return cluster.node(Integer.parseInt(machine.substring("node-".length())));
+        }
+    }
+
+    /** It comes last, and leaves a node down. */
+    @Test
+    void whenANodeAndThenTheLeaderAreKilledAScanGoesOnFromItsPieces() {
+        String definition =
+                ", id = 'id', holdout = 'id > 500000') AS SELECT id, reduce(sequence(1, 20), x, (s, k) -> sin(s + x), s -> s) AS x, lost FROM bulk";
+        LocalNode leader = leader();
+        try (Sql sql = cluster.connect((leader.index() + 1) % 3);
+                Sql atLeader = cluster.connect(leader.index())) {
+            train(sql, definition, " WITH (wait = false)");
+            for (LocalNode victim : List.of(cluster.node(3), leader)) {
+                long before = atLeader.longValue(SCANS);
+                Await.until("a piece is kept", () -> atLeader.longValue(SCANS) >= before + 2);
+                victim.kill();
+            }
+            cluster.node(3).start();
+            Await.until(
+                    "the job ends",
+                    () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE ended_at IS NULL") == 0);
+
+            assertThat(resultIn(sql)).isEqualTo(train(whole, definition, ""));
+            assertThat(cluster.nodes()).anyMatch(node -> node.log().contains("Going on with a scan"));
+        }
+    }
+
+    private static List<List<Object>> train(Sql sql, String definition, String how) {
+        sql.execute("CREATE OR REPLACE MODEL m WITH (label = 'lost', hidden = ARRAY[4]" + definition);
+        sql.execute("TRAIN MODEL m TO VERSION 4" + how);
+        return resultIn(sql);
+    }
+
+    private static List<List<Object>> resultIn(Sql sql) {
+        return sql.rows(
+                "SELECT fingerprint, v.holdout_loss, source_rows FROM m.versions v JOIN system.jobs USING (job_id) WHERE v.version = 4");
+    }
+}

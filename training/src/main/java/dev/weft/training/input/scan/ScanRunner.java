@@ -1,0 +1,245 @@
+package dev.weft.training.input.scan;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Maps;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.health.Duty;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.membership.Membership;
+import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
+import dev.weft.training.source.Drawings;
+import dev.weft.training.source.FrozenQuery;
+import io.airlift.log.Logger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/**
+ * Runs scans from a gateway. A long one for a job goes piece by piece: the nodes put what they have collected in the store, and at the end
+ * nodes that are well take all of that up again. So the result looks as if they had read the source in one go.
+ */
+public final class ScanRunner {
+    private static final Logger LOG = Logger.get(ScanRunner.class);
+    private static final int SOURCES_KEPT = 64;
+
+    /** The least that a scan takes, on one core, for a table that has grown since its model was fitted. */
+    private static final double SECONDS_OF_A_VALUE = 20e-9;
+
+    private static final int VALUES_OF_A_ROW_MIN = 10;
+
+    /** What all of a gateway's scans share. */
+    private record Shared(
+            ClusterNode node,
+            Store store,
+            SourceEngine engine,
+            Cache<String, RepeatedHashes> counted,
+            LoadingCache<String, ReentrantLock> locks) {}
+
+    private final Shared shared;
+    private final Drawings drawings;
+    private final String folder;
+
+    public ScanRunner(ClusterNode node, Store store, SourceEngine engine) {
+        this(
+                new Shared(
+                        node,
+                        store,
+                        engine,
+                        CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build(),
+                        CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(_ -> new ReentrantLock()))),
+                Drawings.NONE,
+                "");
+    }
+
+    private ScanRunner(Shared shared, Drawings drawings, String folder) {
+        this.shared = shared;
+        this.drawings = drawings;
+        this.folder = folder;
+    }
+
+    /** A runner whose pieces stay under names that begin with the folder, until the caller drops them. Its tasks need a {@link KeptCollector}. */
+    public ScanRunner keepingIn(Drawings kept, String under) {
+        return new ScanRunner(shared, kept, under);
+    }
+
+    /** The tasks of which pieces are kept. */
+    public List<SourceScan.Task> begun() {
+        return drawings.all().keySet().stream()
+                .filter(name -> name.startsWith(folder))
+                .flatMap(name -> KeptPieces.find(shared.store, drawings, name).stream())
+                .map(kept -> Json.read(kept.plan(), ScanPlan.class).task())
+                .toList();
+    }
+
+    public void forget() {
+        drawings.drop(Set.copyOf(drawings.under(folder)));
+    }
+
+    /** Waits while another thread does the work of this name, so as to find it done. */
+    public <T> T alone(String name, Supplier<T> work) {
+        ReentrantLock lock = shared.locks.getUnchecked(name);
+        try {
+            lock.lockInterruptibly();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The scan was given up");
+        }
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    public ScanResult run(FrozenQuery source, SourceScan.Task task) {
+        String name = drawings.sourceCoreSeconds().isEmpty() ? "" : folder + Drawings.nameOf(source, task.identity());
+        Optional<KeptPieces> found = KeptPieces.find(shared.store, drawings, name);
+        if (found.isPresent()) {
+            ScanPlan plan = Json.read(found.get().plan(), ScanPlan.class);
+            LOG.info(
+                    "Going on with a scan, of whose %d parts %d are kept",
+                    plan.units(), found.get().unitsDone());
+            return inPieces(source, task, plan, found.get());
+        }
+        int wanted = piecesWanted(source, task);
+        RepeatedHashes repeated = task.numbering()
+                .map(numbering -> repeatedHashes(source, numbering, wanted > 1))
+                .orElseGet(RepeatedHashes::none);
+        var plan = new ScanPlan(
+                task,
+                shared.engine.cut(source, task, wanted),
+                repeated.all(),
+                repeated.parts(shared.engine.heldBytesMax()));
+        return drawings.sourceCoreSeconds().isPresent() && plan.cut().parts() > 1
+                ? inPieces(source, task, plan, new KeptPieces(shared.store, drawings, name, Json.toBytes(plan)))
+                : read(source, task, plan.queriesOf(0, plan.units()));
+    }
+
+    private int piecesWanted(FrozenQuery source, SourceScan.Task task) {
+        if (drawings.sourceCoreSeconds().isEmpty()) {
+            return 1;
+        }
+        double bySize = SECONDS_OF_A_VALUE
+                * Math.max(VALUES_OF_A_ROW_MIN, task.columns().size())
+                * shared.engine.storedRows(source);
+        int cores = workers().stream().mapToInt(Member::cores).sum();
+        double seconds = Math.max(bySize, drawings.sourceCoreSeconds().getAsDouble()) / Math.max(1, cores);
+        return KeptPieces.unitsFor(seconds);
+    }
+
+    private List<Member> workers() {
+        Membership membership = shared.node.membership();
+        return membership.preferFitFor(
+                Duty.QUERIES,
+                membership.alive().stream().filter(Member::computes).toList());
+    }
+
+    private ScanResult read(FrozenQuery source, SourceScan.Task task, List<SourcePart> queries) {
+        return ScanResult.of(shared.node, task, scan -> {
+            Map<String, Long> rowsByNode = new HashMap<>();
+            queries.forEach(part -> shared.engine
+                    .scan(source, scan, part)
+                    .forEach((node, rows) -> rowsByNode.merge(node, rows, Long::sum)));
+            return rowsByNode;
+        });
+    }
+
+    private ScanResult inPieces(FrozenQuery source, SourceScan.Task task, ScanPlan plan, KeptPieces kept) {
+        List<ScanResult> whole = new ArrayList<>();
+        try {
+            kept.complete(
+                    plan.units(),
+                    shared.node.clock(),
+                    (from, to, lease) -> {
+                        try (ScanResult piece = read(source, task.after(kept.rows()), plan.queriesOf(from, to))) {
+                            return piece.save(lease);
+                        }
+                    },
+                    files -> {
+                        Map<String, List<FileRef>> dealt = deal(files);
+                        whole.add(ScanResult.of(
+                                shared.node, task, _ -> Maps.transformValues(dealt, own -> (long) own.size())));
+                        return whole.getFirst().load(task, dealt);
+                    });
+            return whole.getFirst();
+        } catch (RuntimeException e) {
+            whole.forEach(ScanResult::close);
+            throw e;
+        }
+    }
+
+    /** Gives each file to that one of its holders which has the least so far, or else to any node. */
+    private Map<String, List<FileRef>> deal(List<FileRef> files) {
+        Map<String, Long> bytes = new HashMap<>();
+        workers().forEach(member -> bytes.put(member.id(), 0L));
+        Map<String, List<FileRef>> dealt = new HashMap<>();
+        Comparator<String> leastFirst = Comparator.comparingLong(id -> bytes.getOrDefault(id, 0L));
+        for (FileRef file : files) {
+            String node = shared.store.holders(file).stream()
+                    .map(Member::id)
+                    .filter(bytes::containsKey)
+                    .min(leastFirst)
+                    .or(() -> bytes.keySet().stream().min(leastFirst))
+                    .orElseThrow(() -> new ClusterException("No node is up to sample the model's source"));
+            bytes.merge(node, file.size(), Long::sum);
+            dealt.computeIfAbsent(node, _ -> new ArrayList<>()).add(file);
+        }
+        return dealt;
+    }
+
+    /** Finds the rows that need numbers. Every other row is its own first copy, and is handed over where it is read. */
+    private RepeatedHashes repeatedHashes(FrozenQuery source, CopyNumbering numbering, boolean worthKeeping) {
+        String name = "repeats/" + Drawings.nameOf(source, numbering);
+        return alone(name, () -> {
+            RepeatedHashes repeated = Optional.ofNullable(shared.counted.getIfPresent(name))
+                    .or(() -> kept(name))
+                    .orElseGet(() -> count(source, numbering, name, worthKeeping));
+            shared.counted.put(name, repeated);
+            return repeated;
+        });
+    }
+
+    private Optional<RepeatedHashes> kept(String name) {
+        try {
+            return Optional.ofNullable(drawings.all().get(name))
+                    .map(file -> Json.read(shared.store.readAll(file), RepeatedHashes.class));
+        } catch (UnreadableFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    private RepeatedHashes count(FrozenQuery source, CopyNumbering numbering, String name, boolean worthKeeping) {
+        var task = new SourceScan.Repeats(
+                numbering, Bucketing.bucketsOfHashes((long) numbering.expectedRows(shared.engine.storedRows(source))));
+        RepeatedHashes repeated;
+        try (ScanResult scan = keepingIn(drawings, name + "/").run(source, task)) {
+            repeated = new Dealing(shared.node, scan).findRepeats(scan.sumOfReports(task.buckets()));
+        }
+        if (worthKeeping || !drawings.under(name).isEmpty()) {
+            try (OpenLease open = shared.store.openScratchLease("The repeated rows of a source")) {
+                FileRef file = shared.store
+                        .write(open.lease(), CopyPlacement.upTo(3), ByteBuffer.wrap(Json.toBytes(repeated)))
+                        .ref();
+                drawings.keep(name, file, open.lease(), name + "/");
+            }
+        }
+        return repeated;
+    }
+}
