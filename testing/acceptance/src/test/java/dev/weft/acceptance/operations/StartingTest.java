@@ -90,7 +90,7 @@ final class StartingTest {
         try (var gateway = new ServerSocket(ports.first() + 200, 8, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> greetAsVersion(9, gateway));
             assertThat(node("port = " + (ports.first() + 1)).err())
-                    .contains("it speaks protocol version 9, and this node 7");
+                    .contains("it speaks protocol version 9, and this node 8");
         }
     }
 
