@@ -51,7 +51,7 @@ them, if there are other racks. A cut that takes one gateway and two of a panel 
 
 **The only gateway has no panel.** That was a choice too, which [a jury has since replaced](losses-without-a-fix.md#what-we-built-after-it) where it has five workers. A binding panel would put a second sync and a call into every commit and
 read, and make it need workers. Its workers now also remember the entry that they were last shown, so a resumed one is stopped
-afterwards even if it has counted past them. For that, and for old disks under most gateways, `Timeline` and `Witness` stay.
+afterwards even if it has counted past them. For that, and for old disks under most gateways, `Timeline` and `Onlooker` stay.
 
 ## Options
 

@@ -20,8 +20,8 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.WorkerLiveness;
 import dev.weft.cluster.raft.RaftCatalog;
-import dev.weft.cluster.raft.Witness;
-import dev.weft.cluster.raft.WitnessSeat;
+import dev.weft.cluster.raft.jury.Onlooker;
+import dev.weft.cluster.raft.panel.WitnessSeat;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Rpc;
@@ -87,7 +87,7 @@ final class NetworkNode implements ClusterNode {
             if (location.gateway()) {
                 RaftCatalog replicated = startReplica(directory.resolve("raft"), gatewayLinks);
                 catalog = replicated;
-                replicated.hearWitnesses(rpc, founding::heard);
+                replicated.hearOnlookers(rpc, founding::heard);
                 parts.register(replicated.compareClocks(settings.gateways())::close);
                 joinAsGateway(joiner, replicated);
                 liveness = startMonitor(replicated);
@@ -97,8 +97,8 @@ final class NetworkNode implements ClusterNode {
                 catalog = remote;
                 new WitnessSeat(directory.resolve("witnessed"), () -> identity.clusterId() + "/" + identity.nodeId())
                         .serve(rpc);
-                Witness witness = startWitness(directory.resolve("seen.json"), self, remote);
-                joiner.join(remote, witness::testify);
+                Onlooker onlooker = startOnlooker(directory.resolve("seen.json"), self, remote);
+                joiner.join(remote, onlooker::testify);
                 workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
                 liveness = workerLiveness.get();
             }
@@ -187,17 +187,17 @@ final class NetworkNode implements ClusterNode {
         }
     }
 
-    private Witness startWitness(Path file, Member self, Catalog remote) {
-        Witness witness = new Witness(
+    private Onlooker startOnlooker(Path file, Member self, Catalog remote) {
+        Onlooker onlooker = new Onlooker(
                 file,
                 this::gateways,
                 rpc,
                 identity::clusterId,
                 self,
                 () -> remote.latest().revision());
-        parts.register(witness::close);
-        witness.answerSummonses();
-        return witness;
+        parts.register(onlooker::close);
+        onlooker.answerSummonses();
+        return onlooker;
     }
 
     private HeartbeatMonitor startMonitor(RaftCatalog replicated) {

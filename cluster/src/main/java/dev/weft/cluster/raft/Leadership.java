@@ -8,6 +8,15 @@ import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.ReadIndex.Lead;
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.jury.Onlooker;
+import dev.weft.cluster.raft.jury.Timeline;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.replica.DatedChanges;
+import dev.weft.cluster.raft.replica.Replica;
+import dev.weft.cluster.raft.replica.ReplicaSupervisor;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -19,13 +28,13 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Who leads, and whether the leader may answer: its {@link Reign}, and what each {@link Witness} tells it of the {@link Timeline}. */
-final class Leadership {
+/** Who leads, and whether the leader may answer: its {@link Reign}, and what each {@link Onlooker} tells it of the {@link Timeline}. */
+public final class Leadership {
     /**
      * How long to wait for the leader. It is short enough for one call to the catalog to turn from a frozen leader to
      * its successor.
      */
-    static final Duration TIMEOUT = Duration.ofMillis(1500);
+    public static final Duration TIMEOUT = Duration.ofMillis(1500);
 
     private static final Logger log = Logger.get(Leadership.class);
 
@@ -113,13 +122,13 @@ final class Leadership {
     }
 
     /** On the leader, returns what the worker is to remember from now on, which includes all that it had seen. */
-    Witness.Shown hear(Witness.Testimony testimony) throws InterruptedException {
+    Onlooker.Shown hear(Onlooker.Testimony testimony) throws InterruptedException {
         requireLeader();
         Replica replica = supervisor.replica();
         Reign current = reign();
         if (testimony.clusterId().isEmpty()) {
             current.hearing().foundEmpty(testimony.address());
-            return Witness.Shown.NOTHING;
+            return Onlooker.Shown.NOTHING;
         }
         Snapshot snapshot = latest.get();
         if (!snapshot.get(RaftCatalog.CLUSTER_KEY, String.class).equals(Optional.of(testimony.clusterId()))) {
@@ -144,7 +153,7 @@ final class Leadership {
             // A start that ended before it joined has left only the cluster's id in this folder.
             current.hearing().foundEmpty(testimony.address());
         }
-        return new Witness.Shown(
+        return new Onlooker.Shown(
                 Timeline.Sighting.of(snapshot),
                 replica.log().entryAt(replica.applied().index()).orElse(EntryId.NONE));
     }

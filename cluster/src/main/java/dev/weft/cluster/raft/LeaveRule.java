@@ -2,7 +2,10 @@ package dev.weft.cluster.raft;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.rpc.Address;
 import java.util.Collections;
 import java.util.Optional;

@@ -11,8 +11,15 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.raft.Panel.Seat;
-import dev.weft.cluster.raft.WitnessSeat.Enrolment;
+import dev.weft.cluster.raft.folder.LogEntries;
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.WitnessSeat.Enrolment;
+import dev.weft.cluster.raft.replica.Replica;
+import dev.weft.cluster.raft.replica.ReplicaSupervisor;
 import dev.weft.cluster.rpc.Address;
 import io.airlift.log.Logger;
 import java.time.Duration;
@@ -24,8 +31,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** On the leader, keeps the {@link Panel}, or the only gateway's {@link Jury}, filled with workers that are well. */
-final class PanelKeeper {
-    static final Duration PERIOD = Duration.ofMillis(200);
+public final class PanelKeeper {
+    public static final Duration PERIOD = Duration.ofMillis(200);
 
     private static final Logger log = Logger.get(PanelKeeper.class);
     private static final Duration CHECK_PERIOD = Duration.ofSeconds(5);

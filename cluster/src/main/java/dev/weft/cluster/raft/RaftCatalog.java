@@ -15,6 +15,19 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.MembershipRules;
+import dev.weft.cluster.raft.call.Incarnations;
+import dev.weft.cluster.raft.call.Whereabouts;
+import dev.weft.cluster.raft.jury.Onlooker;
+import dev.weft.cluster.raft.jury.Timeline;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.PanelCaller;
+import dev.weft.cluster.raft.rejoin.RecoveryAnswer;
+import dev.weft.cluster.raft.rejoin.Survivors;
+import dev.weft.cluster.raft.replica.CatalogPreview;
+import dev.weft.cluster.raft.replica.Proposer;
+import dev.weft.cluster.raft.replica.Replica;
+import dev.weft.cluster.raft.replica.ReplicaService;
+import dev.weft.cluster.raft.replica.ReplicaSupervisor;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
@@ -134,7 +147,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         .reign()
                         .submit(in.value(), in.data().array(), Deadline.after(SUBMIT_WAIT))
                         .orElse(null)));
-        rpc.handle(Witness.TESTIFY, testimony -> {
+        rpc.handle(Onlooker.TESTIFY, testimony -> {
             whereabouts.note(testimony.node(), testimony.address());
             return leadership.hear(testimony);
         });
@@ -290,18 +303,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     /**
-     * Has this gateway pass what each {@link Witness} has seen to the leader, which a worker may not know or reach.
+     * Has this gateway pass what each {@link Onlooker} has seen to the leader, which a worker may not know or reach.
      *
      * @param onWorker is given each worker's address and the id of its cluster
      */
-    public void hearWitnesses(Rpc workers, BiConsumer<Address, String> onWorker) {
-        workers.handle(Witness.TESTIFY, testimony -> {
+    public void hearOnlookers(Rpc workers, BiConsumer<Address, String> onWorker) {
+        workers.handle(Onlooker.TESTIFY, testimony -> {
             onWorker.accept(testimony.address(), testimony.clusterId());
             whereabouts.note(testimony.node(), testimony.address());
             Address leader = leadership.requireLeader();
             return leader.equals(self)
                     ? leadership.hear(testimony)
-                    : rpc.call(Peer.at(leader), Witness.TESTIFY, testimony, Leadership.TIMEOUT);
+                    : rpc.call(Peer.at(leader), Onlooker.TESTIFY, testimony, Leadership.TIMEOUT);
         });
     }
 

@@ -7,13 +7,17 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.raft.Timeline.Doubt;
+import dev.weft.cluster.raft.jury.Hearing;
+import dev.weft.cluster.raft.jury.Timeline;
+import dev.weft.cluster.raft.jury.Timeline.Doubt;
+import dev.weft.cluster.raft.replica.DatedChanges;
+import dev.weft.cluster.raft.replica.Replica;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * One leader's term, and what the leader owes to the {@link Timeline} in it. If the gateways have started with nobody to
- * vouch for their disks, it hears each {@link Witness} before it answers. It commits its mark before any other change, and
+ * vouch for their disks, it hears each {@code Onlooker} before it answers. It commits its mark before any other change, and
  * forgets old marks only once it has heard every worker.
  */
 final class Reign {
@@ -79,7 +83,7 @@ final class Reign {
         }
     }
 
-    /** As {@link Proposer#submit}. */
+    /** As {@code Proposer.submit}. */
     Optional<TransactionOutcome> submit(String id, byte[] transaction, Deadline deadline) throws InterruptedException {
         checkAnswers();
         if (!marked) {

@@ -2,6 +2,8 @@ package dev.weft.cluster.raft;
 
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.panel.Panel;
 import java.util.stream.Stream;
 
 /** Tells which workers sit on the {@link Panel} or the {@link Jury}. */

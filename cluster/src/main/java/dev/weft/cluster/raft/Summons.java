@@ -8,8 +8,15 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.cluster.raft.Jury.Juror;
-import dev.weft.cluster.raft.Witness.Oath;
+import dev.weft.cluster.raft.call.CallLimit;
+import dev.weft.cluster.raft.call.Whereabouts;
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.jury.Jury.Juror;
+import dev.weft.cluster.raft.jury.JuryRound;
+import dev.weft.cluster.raft.jury.Onlooker;
+import dev.weft.cluster.raft.jury.Onlooker.Oath;
+import dev.weft.cluster.raft.replica.Replica;
+import dev.weft.cluster.raft.replica.ReplicaSupervisor;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
@@ -18,7 +25,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** On the only gateway, has each {@link Witness} of the {@link Jury} testify. Callers that come together share a round. */
+/** On the only gateway, has each {@link Onlooker} of the {@link Jury} testify. Callers that come together share a round. */
 final class Summons {
     private final ReplicaSupervisor supervisor;
     private final Supplier<Snapshot> latest;
@@ -66,7 +73,7 @@ final class Summons {
         while (!lastRound.covers(revision)) {
             if (patience.passed()) {
                 throw new GatewayNotAnswering("the disks of the workers at %s, which witness for it, are slow"
-                        .formatted(HoldUp.names(
+                        .formatted(Address.names(
                                 lastRound.awaitedFor(revision).stream().map(Juror::address))));
             }
             slowUntil = Deadline.after(CatalogRetries.PATIENCE);
@@ -118,6 +125,6 @@ final class Summons {
         Address address = whereabouts.locate(juror).address();
         return Map.entry(
                 juror,
-                limit.call(address, () -> workers.call(Peer.at(address), Witness.SUMMON, null, Leadership.TIMEOUT)));
+                limit.call(address, () -> workers.call(Peer.at(address), Onlooker.SUMMON, null, Leadership.TIMEOUT)));
     }
 }

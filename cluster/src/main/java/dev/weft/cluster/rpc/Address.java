@@ -1,11 +1,13 @@
 package dev.weft.cluster.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
+import java.util.stream.Stream;
 
 /**
  * Where a node listens. Clients use the base {@code port}, and the others follow from it in steps of 200, so that 200
@@ -60,6 +62,11 @@ public record Address(String host, int port) {
     /** The SQL engine's second port, for HTTPS or for its internal traffic. */
     public int sparePort() {
         return port + 4 * STEP;
+    }
+
+    /** Lists addresses in a message. */
+    public static String names(Stream<Address> addresses) {
+        return addresses.map(Address::toString).distinct().sorted().collect(joining(", "));
     }
 
     public InetSocketAddress socket(int onPort) {

@@ -39,27 +39,27 @@ import java.util.Set;
  * The real disk, except that one step fails: a write, a sync, a rename, a deletion or the making of a directory. A file
  * whose write fails is left empty, as on a full disk.
  */
-final class FailingDisk extends FileSystemProvider {
+public final class FailingDisk extends FileSystemProvider {
     private static final FileSystem REAL = FileSystems.getDefault();
 
     private final FileSystem view = new View();
     private int stepsLeft;
     private volatile Duration stepTime = Duration.ZERO;
 
-    FailingDisk(int goodSteps) {
+    public FailingDisk(int goodSteps) {
         stepsLeft = goodSteps;
     }
 
-    void slowDown(Duration eachStep) {
+    public void slowDown(Duration eachStep) {
         stepTime = eachStep;
     }
 
-    boolean hasFailed() {
+    public boolean hasFailed() {
         return stepsLeft < 0;
     }
 
     /** The same path, reached through this disk. */
-    Path at(Path real) {
+    public Path at(Path real) {
         return Reflection.newProxy(Path.class, new PathOnDisk(real));
     }
 

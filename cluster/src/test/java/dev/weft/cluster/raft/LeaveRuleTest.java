@@ -3,6 +3,10 @@ package dev.weft.cluster.raft;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.log.Voters;
+import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.rpc.Address;
 import java.util.List;
 import java.util.Optional;

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.raft.Jury.Juror;
 import dev.weft.cluster.raft.ModelJuror.State;
-import dev.weft.cluster.raft.Witness.Oath;
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.jury.Jury.Juror;
+import dev.weft.cluster.raft.jury.JuryRound;
+import dev.weft.cluster.raft.jury.Onlooker.Oath;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.Seeds;
 import java.util.ArrayList;

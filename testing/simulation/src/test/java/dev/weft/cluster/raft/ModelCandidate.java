@@ -3,12 +3,14 @@ package dev.weft.cluster.raft;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
-import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
 import java.util.Set;
 
-/** The elections of a {@link ModelGateway}, as in {@link Ballot}. */
+/** The elections of a {@link ModelGateway}, as in {@code Ballot}. */
 final class ModelCandidate {
     private final ModelGateway self;
 

@@ -7,8 +7,18 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.ModelLog.Entry;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
-import dev.weft.cluster.raft.Panel.Seat;
-import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.raft.jury.Hearing;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.raft.rejoin.RejoinRule;
+import dev.weft.cluster.raft.rejoin.ReplicaStatus;
+import dev.weft.cluster.raft.rejoin.VoterGate;
+import dev.weft.cluster.raft.replica.Loyalty;
 import dev.weft.cluster.rpc.Address;
 import java.util.Collection;
 import java.util.List;
@@ -121,7 +131,7 @@ final class ModelGateway extends ModelNode {
                         .ifPresent(current -> onAnswer.accept(current, answer)));
     }
 
-    /** As {@link Poll}: asks the witnesses for a read at once, and otherwise once there is a majority, and tells whether the quorum is met. */
+    /** As {@code Poll}: asks the witnesses for a read at once, and otherwise once there is a majority, and tells whether the quorum is met. */
     boolean poll(Round round, Quorum quorum, long promise, BiConsumer<Round, Answer> onAnswer) {
         if (quorum.isMet(round.counted, round.words)) {
             return true;
@@ -202,7 +212,7 @@ final class ModelGateway extends ModelNode {
         return new Vote(granted, memory.knownTerm(), memory.log.lastEntry());
     }
 
-    /** As {@link Follower}. */
+    /** As {@code Follower}. */
     Optional<Receipt> append(long term, EntryId previous, List<Entry> entries, long leaderCommit) {
         ModelLog log = memory.log;
         if (memory.gate.isShut()) {

@@ -1,10 +1,11 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.raft.Witness.Oath;
+import dev.weft.cluster.raft.jury.Jury;
+import dev.weft.cluster.raft.jury.Onlooker.Oath;
 import dev.weft.cluster.rpc.Address;
 
-/** A worker in the model of the only gateway, which does what {@link Witness} and {@link WitnessFile} do. */
+/** A worker in the model of the only gateway, which does what {@code Onlooker} and {@code OnlookerFile} do. */
 final class ModelJuror extends ModelNode {
     /** One state of the catalog. No two changes have the same number, whatever their revisions. */
     record State(int revision, long change, Jury jury) {

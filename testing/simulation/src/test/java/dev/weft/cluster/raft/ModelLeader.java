@@ -8,8 +8,13 @@ import dev.weft.cluster.raft.ModelLog.Entry;
 import dev.weft.cluster.raft.ModelMemory.Call;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
-import dev.weft.cluster.raft.Panel.Seat;
-import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import java.util.List;
@@ -19,7 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** What a {@link ModelGateway} does while it leads, as in {@link CommitGate}, {@link ReadIndex} and {@link PanelKeeper}. */
+/** What a {@link ModelGateway} does while it leads, as in {@code CommitGate}, {@link ReadIndex} and {@link PanelKeeper}. */
 final class ModelLeader {
     private static final int HEARTBEAT = 5;
     private static final int ENTRIES_AT_ONCE = 12;
@@ -174,7 +179,7 @@ final class ModelLeader {
         }
     }
 
-    /** As {@link Replica#heardAsLeader}. Tells whether this gateway still leads. */
+    /** As {@code Replica.heardAsLeader}. Tells whether this gateway still leads. */
     private boolean goesOnAfter(long term, EntryId last) {
         if (self.memory.log.hasForgotten(self.memory.term, last) && !self.plants(Plant.ENTRIES_HAVE_NO_NONCE)) {
             self.stopAsForgetful(self.memory.commit);

@@ -1,5 +1,9 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.History;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Panel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,12 @@
 package dev.weft.cluster.raft;
 
-import dev.weft.cluster.raft.Panel.Seat;
-import dev.weft.cluster.raft.Quorum.Word;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.raft.rejoin.ReplicaStatus;
+import dev.weft.cluster.raft.rejoin.VoterGate;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import java.util.ArrayList;

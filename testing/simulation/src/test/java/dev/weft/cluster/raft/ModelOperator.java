@@ -4,6 +4,9 @@ import static java.util.Comparator.comparingInt;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.LogTail;
+import dev.weft.cluster.raft.rejoin.Survivors;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -3,15 +3,20 @@ package dev.weft.cluster.raft;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
-import dev.weft.cluster.raft.Panel.Seat;
-import dev.weft.cluster.raft.RejoinRule.Bound;
-import dev.weft.cluster.raft.WitnessSeat.Answer;
+import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
+import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.raft.rejoin.RejoinRule;
+import dev.weft.cluster.raft.rejoin.RejoinRule.Bound;
+import dev.weft.cluster.raft.rejoin.ReplicaStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The questions of a {@link ModelGateway} that has restarted, as in {@link Rejoiner}. */
+/** The questions of a {@link ModelGateway} that has restarted, as in {@code Rejoiner}. */
 final class ModelRejoiner {
     private static final int EARLIER_ELECTIONS_OVER = ModelGateway.WINDOW + 10;
 

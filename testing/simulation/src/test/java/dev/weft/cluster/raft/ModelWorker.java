@@ -1,12 +1,14 @@
 package dev.weft.cluster.raft;
 
 import dev.weft.cluster.membership.Member;
-import dev.weft.cluster.raft.Panel.Seat;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** A worker in the model, which does what {@link WitnessSeat} does. */
+/** A worker in the model, which does what {@code WitnessSeat} does. */
 final class ModelWorker extends ModelNode {
     private final ModelWorld world;
     private final Plant plant;

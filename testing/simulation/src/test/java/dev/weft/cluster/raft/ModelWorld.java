@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toSet;
 
+import dev.weft.cluster.raft.log.Voters;
+import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.Seeds;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
 package dev.weft.cluster.raft;
 
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Quorum;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -4,8 +4,11 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.cluster.raft.Panel.Seat;
 import dev.weft.cluster.raft.WitnessSchedule.Breach;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.Seeds;
 import java.util.HashMap;

@@ -1,0 +1,115 @@
+package dev.weft.cluster.raft.panel;
+
+import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.call.CallLimit;
+import dev.weft.cluster.raft.call.Incarnations;
+import dev.weft.cluster.raft.call.Incarnations.Incarnation;
+import dev.weft.cluster.raft.call.Whereabouts;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
+import dev.weft.cluster.raft.panel.WitnessSeat.CatchingUp;
+import dev.weft.cluster.raft.panel.WitnessSeat.Enrolment;
+import dev.weft.cluster.raft.panel.WitnessSeat.Promise;
+import dev.weft.cluster.raft.panel.WitnessSeat.Showing;
+import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RemoteFailure;
+import dev.weft.cluster.rpc.Rpc;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** A gateway's calls to the {@link WitnessSeat} of workers. Each throws a {@link ClusterException} if it gets no answer. */
+public final class PanelCaller {
+    /** After so long a witness counts as silent. A later answer still counts. */
+    public static final Duration PATIENCE = Duration.ofMillis(500);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A witness's disk may be as slow as a gateway's. */
+    private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Rpc rpc;
+    private final Whereabouts whereabouts;
+    private final Incarnations incarnations;
+    private final Executor threads;
+    private final CallLimit limit = new CallLimit();
+
+    public PanelCaller(Rpc rpc, Whereabouts whereabouts, Incarnations incarnations, Executor threads) {
+        this.incarnations = incarnations;
+        this.whereabouts = whereabouts;
+        this.rpc = rpc;
+        this.threads = threads;
+    }
+
+    public Executor threads() {
+        return threads;
+    }
+
+    /** Those that do not answer are left out. */
+    public Map<Member, Enrolment> enrol(Collection<Member> workers) {
+        return FanOut.ask(
+                workers, Function.identity(), worker -> rpc.call(worker, WitnessSeat.ENROL, null, TIMEOUT), threads);
+    }
+
+    /** Tells whether all of them are current afterwards. */
+    public boolean catchUp(Map<Member, Enrolment> workers, EntryId confirmed) {
+        Map<Member, Boolean> current = FanOut.ask(
+                workers.entrySet(),
+                Map.Entry::getKey,
+                worker -> {
+                    Enrolment enrolment = worker.getValue();
+                    Showing showing = new Showing(
+                            enrolment.token(), enrolment.state().witnessed().last(), confirmed);
+                    return rpc.call(
+                            worker.getKey(), WitnessSeat.CATCH_UP, new CatchingUp(enrolment.start(), showing), TIMEOUT);
+                },
+                threads);
+        return current.size() == workers.size() && !current.containsValue(false);
+    }
+
+    public Witnessed look(Seat seat) {
+        return promise(seat, 0).witnessed();
+    }
+
+    public Answer promise(Seat seat, long term) {
+        return promise(seat, new Promise(seat.token(), term, List.of()));
+    }
+
+    /** Asks each for a promise to a gateway that rejoins, and returns the answers that came. */
+    public Map<Seat, Answer> promises(Collection<Seat> seats, long term) {
+        List<Incarnation> known = term == 0 ? List.of() : incarnations.all();
+        return FanOut.ask(
+                seats, Function.identity(), seat -> promise(seat, new Promise(seat.token(), term, known)), threads);
+    }
+
+    private Answer promise(Seat seat, Promise promise) {
+        Peer witness = placeOf(seat);
+        WitnessSeat.Promised promised =
+                limit.call(witness.address(), () -> rpc.call(witness, WitnessSeat.PROMISE, promise, TIMEOUT));
+        if (!promised.known().isEmpty()) {
+            incarnations.hear(promised.known());
+        }
+        return promised.answer();
+    }
+
+    /** What the failure of a call says. */
+    public static Word wordOf(ClusterException failure) {
+        return RemoteFailure.of(failure).is(WitnessSeat.Vacant.class) ? Word.VACANT : Word.SILENT;
+    }
+
+    /** The token tells the witness from a node that has taken its place, whose answer is needed too. */
+    private Peer placeOf(Seat seat) {
+        return Peer.at(whereabouts.locate(seat).address());
+    }
+
+    public Witnessed record(Seat seat, EntryId replaced, EntryId entry) {
+        return rpc.call(placeOf(seat), WitnessSeat.RECORD, new Showing(seat.token(), replaced, entry), RECORD_TIMEOUT);
+    }
+}

@@ -1,0 +1,162 @@
+package dev.weft.cluster.raft.panel;
+
+import static java.util.Comparator.reverseOrder;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.History;
+import dev.weft.cluster.raft.log.Voters;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.rpc.Address;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Who must agree to a commit, an election or a read, as pure functions: a majority of the gateways and a majority of the
+ * {@link Panel}. Any of the gateways may have forgotten, but two such quorums share a witness.
+ *
+ * @param panels the last that is known to be committed, and all later ones in the log. Each must be satisfied, as both
+ *     sets of voters must be while those change
+ */
+public record Quorum(Voters voters, List<Panel> panels) {
+    /** What a witness has said. One whose answer may still come has no word. */
+    public enum Word {
+        AGREES,
+        OBJECTS,
+        SILENT,
+        /** The node at its place has lost, or never had, what it witnessed. */
+        VACANT
+    }
+
+    public Set<Seat> seats() {
+        return panels.stream().flatMap(panel -> panel.seats().stream()).collect(toSet());
+    }
+
+    /** @param gateways those that agree */
+    public boolean isMet(Set<Address> gateways, Map<Seat, Word> words) {
+        return voters.isMajority(gateways) && panels.stream().allMatch(panel -> allows(panel, gateways, words));
+    }
+
+    /** Whether the witnesses' agreement shows that nothing confirmed is missing, whatever the gateways have forgotten. */
+    boolean isWitnessed(Map<Seat, Word> words) {
+        return panels.stream()
+                .allMatch(panel -> panel.binds() && panel.hasMajority(seat -> words.get(seat) == Word.AGREES));
+    }
+
+    /** Those of the silent witnesses whose panels lack a majority. */
+    public Set<Seat> awaited(Set<Seat> silent, Predicate<Seat> agrees) {
+        return panels.stream()
+                .filter(panel -> !panel.hasMajority(agrees))
+                .flatMap(panel -> panel.seats().stream())
+                .filter(silent::contains)
+                .collect(toSet());
+    }
+
+    private boolean allows(Panel panel, Set<Address> gateways, Map<Seat, Word> words) {
+        if (panel.hasMajority(seat -> words.get(seat) == Word.AGREES)) {
+            return true;
+        }
+        boolean allGateways = gateways.containsAll(voters.all());
+        if (panel.binds()) {
+            // Everyone who can remember anything has been heard, so to wait would be to stop for good.
+            return allGateways && allSay(panel, words, Word.AGREES, Word.VACANT);
+        }
+        boolean enough = !panel.isSixthVoteBeside(voters)
+                || Sets.difference(voters.current(), gateways).size() <= 1;
+        return allGateways
+                || (enough && gateways.containsAll(panel.core()) && allSay(panel, words, Word.SILENT, Word.VACANT));
+    }
+
+    private static boolean allSay(Panel panel, Map<Seat, Word> words, Word one, Word other) {
+        return panel.seats().stream().map(words::get).allMatch(word -> word == one || word == other);
+    }
+
+    /**
+     * Whether a vote counts, given where the voter's log ends. A voter on another branch counts only if the candidate's is
+     * committed as far, or most witnesses have seen it go as far, since the voter's own was then never confirmed. One such
+     * witness is enough if all answer, and none has seen anything else.
+     */
+    public boolean counts(History candidate, long committed, EntryId voterLast, Map<Seat, Witnessed> heard) {
+        Set<Seat> overruling = Maps.filterValues(
+                        heard, one -> one.vouchesUpTo(voterLast.term(), candidate) >= voterLast.index())
+                .keySet();
+        boolean unopposed = heard.keySet().containsAll(seats())
+                && heard.values().stream().allMatch(one -> candidate.covers(one.last()));
+        return candidate.covers(voterLast)
+                || (unopposed && !overruling.isEmpty())
+                || voterLast.index() <= committed
+                || panels.stream().allMatch(panel -> panel.hasMajority(overruling::contains));
+    }
+
+    /**
+     * The index after which a candidate must drop its entries, if they are a branch that cannot win and keeps another from
+     * winning. Most gateways may be on a branch that was never confirmed. So unless most witnesses name one entry of another
+     * branch, all must answer, and the candidate keeps whatever any has seen.
+     *
+     * @param forked the gateways from whose logs the candidate's {@linkplain History#forksFrom forks}
+     */
+    public OptionalLong disownedAfter(History log, long committed, Set<Address> forked, Map<Seat, Witnessed> heard) {
+        Map<Seat, EntryId> seen = Maps.transformValues(heard, Witnessed::last);
+        boolean refuted = seen.values().stream()
+                .filter(log::forksFrom)
+                .anyMatch(entry -> isMajorityOfAPanel(seat -> entry.equals(seen.get(seat))));
+        boolean outvoted = seen.keySet().containsAll(seats())
+                && (voters.isMajority(forked)
+                        || isMajorityOfAPanel(Maps.filterValues(seen, log::forksFrom)::containsKey));
+        long kept = seen.values().stream()
+                .filter(entry -> !refuted && log.holds(entry))
+                .mapToLong(EntryId::index)
+                .reduce(committed, Math::max);
+        return (refuted || outvoted) && kept < log.lastEntry().index() ? OptionalLong.of(kept) : OptionalLong.empty();
+    }
+
+    private boolean isMajorityOfAPanel(Predicate<Seat> counts) {
+        return panels.stream().anyMatch(panel -> panel.hasMajority(counts));
+    }
+
+    /** The highest index that a majority of the gateways has synced, or -1. This is what the witnesses are shown. */
+    public long reachedByMajority(Map<Address, Long> synced) {
+        return highest(synced.values().stream(), index -> voters.isMajority(reaching(synced, index)));
+    }
+
+    /**
+     * The highest index that the leader of a term may confirm, or -1.
+     *
+     * @param heard the latest answer of each witness
+     * @param unable the witnesses that are silent or vacant
+     */
+    public long confirmable(
+            long term, History log, Map<Address, Long> synced, Map<Seat, Witnessed> heard, Map<Seat, Word> unable) {
+        Map<Seat, Long> vouched = new HashMap<>();
+        Map<Seat, Word> otherwise = new HashMap<>(unable);
+        heard.forEach((seat, witnessed) -> {
+            vouched.put(seat, witnessed.vouchesUpTo(term, log));
+            if (!witnessed.upholds(term, log)) {
+                otherwise.put(seat, Word.OBJECTS);
+            }
+        });
+        return highest(Stream.concat(synced.values().stream(), vouched.values().stream()), index -> {
+            Map<Seat, Word> words = new HashMap<>(otherwise);
+            reaching(vouched, index).forEach(seat -> words.put(seat, Word.AGREES));
+            return isMet(reaching(synced, index), words);
+        });
+    }
+
+    private static long highest(Stream<Long> indices, Predicate<Long> suffices) {
+        return indices.sorted(reverseOrder()).filter(suffices).findFirst().orElse(-1L);
+    }
+
+    private static <K> Set<K> reaching(Map<K, Long> indices, long index) {
+        return indices.entrySet().stream()
+                .filter(one -> one.getValue() >= index)
+                .map(Map.Entry::getKey)
+                .collect(toSet());
+    }
+}

@@ -1,0 +1,130 @@
+package dev.weft.cluster.raft.replica;
+
+import com.google.common.collect.Maps;
+import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.raft.folder.ReplicaLog;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.PanelCaller;
+import dev.weft.cluster.raft.panel.Poll;
+import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.rpc.Address;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/** One election in which this gateway stands. Ratis is shown no vote until the votes make a {@link Quorum}. */
+final class Ballot {
+    /** A vote counts only if it arrives this soon after its election began. See {@link Rejoiner}. */
+    static final Duration WINDOW = Duration.ofMillis(1500);
+
+    /** Later than a witness counts as silent, and sooner than Ratis gives up an election and interrupts its threads. */
+    private static final Duration STUCK_AFTER = PanelCaller.PATIENCE.plusMillis(100);
+
+    private final Replica replica;
+    private final ReplicaLog log;
+    private final long term;
+    private final Deadline end = Deadline.after(WINDOW);
+    private final BooleanSupplier answersCount;
+    private final Quorum quorum;
+    private final Poll poll;
+    private final Map<Address, EntryId> votes = new ConcurrentHashMap<>();
+    private final Map<Seat, Witnessed> heard = new ConcurrentHashMap<>();
+
+    Ballot(Replica replica, long term) {
+        this.replica = replica;
+        this.log = replica.log();
+        this.term = term;
+        this.answersCount = replica.quorumCaller().watchAnswers();
+        this.quorum = replica.quorum(term);
+        this.poll = new Poll(
+                quorum,
+                replica.address(),
+                this::isElectedBy,
+                replica.witnesses().threads());
+    }
+
+    long term() {
+        return term;
+    }
+
+    /** The term with which to give this election up, if a witness has promised a later one. */
+    OptionalLong laterTerm() {
+        return heard.values().stream()
+                .mapToLong(witnessed -> witnessed.termAfter(term))
+                .filter(promised -> promised > term)
+                .max();
+    }
+
+    Duration remaining() {
+        return end.remaining();
+    }
+
+    private boolean isElectedBy(Seat seat) {
+        Witnessed before = replica.witnesses().promise(seat, term).witnessed();
+        heard.put(seat, before);
+        votes.forEach((voter, last) -> poll.supportedBy(voter, counts(last)));
+        return before.elects(term, log);
+    }
+
+    /**
+     * Returns once a vote may be shown to Ratis.
+     *
+     * @param last where the voter's log ends
+     * @throws IOException if it may not
+     */
+    void count(Address voter, EntryId last) throws IOException {
+        votes.put(voter, last);
+        poll.supportedBy(voter, counts(last));
+        try {
+            if (!poll.await(Deadline.after(end.remainingUpTo(STUCK_AFTER)))) {
+                findOutWhy();
+                if (laterTerm().isPresent() || !poll.await(end)) {
+                    throw new IOException("The votes make no quorum");
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+        if (!counts(last) || end.passed() || !answersCount.getAsBoolean()) {
+            throw new IOException("The vote came too late, or is for another history");
+        }
+    }
+
+    private boolean counts(EntryId voterLast) {
+        return quorum.counts(log, log.lastKnownCommit(term), voterLast, Map.copyOf(heard));
+    }
+
+    /** The voter has answered, or never will. */
+    void endedWith(Address voter) {
+        poll.endedWith(voter);
+    }
+
+    private void findOutWhy() {
+        Set<Address> forkedGateways =
+                Maps.filterValues(Map.copyOf(votes), log::forksFrom).keySet();
+        OptionalLong kept = quorum.disownedAfter(log, log.lastKnownCommit(term), forkedGateways, Map.copyOf(heard));
+        Set<Seat> knowingMore = Maps.filterValues(Map.copyOf(heard), witnessed -> !log.covers(witnessed.last()))
+                .keySet();
+        if (replica.term() != term || replica.leader().isPresent()) {
+            // Another may have won, and changed the log that was compared.
+            return;
+        }
+        if (kept.isPresent()) {
+            replica.stopAsForgetful(kept.getAsLong());
+        } else if (!knowingMore.isEmpty()) {
+            replica.holdUp().byKnowledgeOf(knowingMore, poll.absentNodes());
+        } else if (!forkedGateways.isEmpty()) {
+            replica.holdUp().byForkWith(forkedGateways, poll.absentNodes());
+        } else {
+            poll.silentWitnesses().ifPresent(silent -> replica.holdUp().bySilenceOf(silent, poll.absentGateways()));
+        }
+    }
+}

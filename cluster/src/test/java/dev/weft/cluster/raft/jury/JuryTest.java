@@ -1,0 +1,118 @@
+package dev.weft.cluster.raft.jury;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class JuryTest {
+    private static final Jury FIRST = Jury.NONE.next(workers("abcde"), workers("abcde"), _ -> true);
+
+    @Test
+    void ofFourWorkersThreeSitAndTheFourthTakesADeadOnesSeat() {
+        Jury jury = Jury.NONE.next(workers("abcd"), workers("abcd"), _ -> true);
+        assertThat(jury.seats()).isEqualTo(answers("abc").keySet());
+        assertThat(jury.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(jury);
+        assertThat(jury.next(workers("abcd"), workers("acd"), _ -> true).seats())
+                .isEqualTo(answers("acd").keySet());
+    }
+
+    /** The first rack is the gateway's, and the others are the workers'. */
+    @ParameterizedTest
+    @CsvSource({"111,''", "1111,123", "1222,123", "12234,134", "12223,124"})
+    void fewWorkersSitInAsManyRacksAsThereAre(String racks, String seated) {
+        List<Member> members = IntStream.range(0, racks.length())
+                .mapToObj(node -> new Member(
+                        "" + node,
+                        new Address("n" + node, 1),
+                        "n" + node,
+                        racks.substring(node, node + 1),
+                        node == 0,
+                        true,
+                        1,
+                        1,
+                        Member.State.ACTIVE))
+                .toList();
+        Jury jury = Jury.NONE.next(members, members, _ -> true);
+        assertThat(jury.seats().stream().map(Jury.Juror::id).sorted().collect(joining()))
+                .isEqualTo(seated);
+        assertThat(jury.next(members, members.subList(0, 3), _ -> true))
+                .as("after deaths")
+                .isEqualTo(jury);
+    }
+
+    @Test
+    void deathsDoNotEndIt() {
+        assertThat(FIRST.seats()).isEqualTo(answers("abcde").keySet());
+        assertThat(FIRST.next(workers("abcde"), workers("abc"), _ -> true)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void theOutgoingSeatsCountUntilTheyHaveHeardOfTheChange() {
+        Jury changing = FIRST.next(workers("abcdefg"), workers("cdefg"), _ -> true);
+        assertThat(changing.isSatisfiedBy(answers("efg"))).isFalse();
+        assertThat(changing.isSatisfiedBy(answers("abc"))).isFalse();
+        assertThat(changing.isSatisfiedBy(answers("cde"))).isTrue();
+        assertThat(changing.next(workers("abcdefg"), workers("cdefg"), _ -> true)
+                        .isSatisfiedBy(answers("efg")))
+                .isTrue();
+    }
+
+    @Test
+    void onlyThoseAreAwaitedWhoseAnswerWouldHelp() {
+        Jury changing = FIRST.next(workers("abcdefg"), workers("cdefg"), _ -> true);
+        assertThat(changing.awaitedAfter(answers("abc")))
+                .isEqualTo(answers("defg").keySet());
+        assertThat(changing.awaitedAfter(answers("def")))
+                .isEqualTo(answers("abc").keySet());
+    }
+
+    @Test
+    void aSickJurorGivesItsSeatToAWorkerThatIsWell() {
+        Predicate<Member> isWell = workers("cdef")::contains;
+        assertThat(FIRST.next(workers("abcdef"), workers("abcdef"), isWell).seats())
+                .hasSize(5)
+                .containsAll(answers("cdef").keySet());
+        assertThat(FIRST.next(workers("abcde"), workers("abcde"), isWell)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void drainsShrinkAndEndItOnceItHasBeenHeard() {
+        Jury ending = FIRST.next(workers("abcd"), workers("abcd"), _ -> true);
+        assertThat(ending.isSatisfiedBy(answers("ab"))).isFalse();
+        Jury small = ending.next(workers("abcd"), workers("abcd"), _ -> true);
+        assertThat(small.all()).hasSize(3);
+        ending = small.next(workers("ab"), workers("ab"), _ -> true);
+        assertThat(ending.isSatisfiedBy(answers("a"))).isFalse();
+        assertThat(ending.next(workers("ab"), workers("ab"), _ -> true)).isEqualTo(Jury.NONE);
+    }
+
+    @Test
+    void anEmptyDiskCountsOnlyWhenAllHaveAnswered() {
+        assertThat(FIRST.isSatisfiedBy(answers("ABcd"))).isFalse();
+        assertThat(FIRST.isSatisfiedBy(answers("ABCde"))).isTrue();
+    }
+
+    private static List<Member> workers(String letters) {
+        return letters.chars()
+                .mapToObj(Character::toString)
+                .map(id -> new Member(id, new Address(id, 1), id, "", false, true, 1, 1, Member.State.ACTIVE))
+                .toList();
+    }
+
+    /** A capital stands for an empty disk in that worker's place. */
+    private static Map<Jury.Juror, Boolean> answers(String letters) {
+        return workers(letters.toLowerCase(Locale.ROOT)).stream()
+                .collect(toMap(Jury.Juror::of, worker -> letters.contains(worker.id())));
+    }
+}

@@ -1,0 +1,76 @@
+package dev.weft.cluster.raft.panel;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.cluster.catalog.Lineage;
+import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Address;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PanelTest {
+    @ParameterizedTest
+    @CsvSource({"0,0", "1,1", "2,1", "3,3", "4,3", "5,5", "1000,5"})
+    void aPanelIsOddAndSmall(int workers, int seats) {
+        assertThat(Panel.choose(cluster(workers, 1), _ -> false)).hasSize(seats).noneMatch(Member::gateway);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,r1", "3,r0", "3,r1", "3,r2", "10,r0"})
+    void aRackWithOneGatewayNeverHasMostSeats(int racks, String rack) {
+        Map<String, Long> seats = Panel.choose(
+                        cluster(40, racks), member -> member.rack().equals(rack))
+                .stream()
+                .collect(groupingBy(Member::rack, counting()));
+        assertThat(seats.get(rack)).isLessThan(3);
+    }
+
+    @Test
+    void aRackWithMostWorkersGetsOneSeatOfThree() {
+        List<Member> members = new ArrayList<>(cluster(3, 3));
+        members.add(member("fourth", "fourth", "r0", false));
+        members.add(member("fifth", "fifth", "r0", false));
+        assertThat(Panel.choose(members, _ -> true))
+                .extracting(Member::rack)
+                .containsExactlyInAnyOrder("r0", "r1", "r2");
+    }
+
+    @Test
+    void aWitnessKeepsItsSeatUnlessItDrainsOrSharesAGatewaysMachine() {
+        List<Member> members = new ArrayList<>(cluster(6, 1));
+        members.add(member("seated", "its own", "r0", false));
+        members.add(member("seated and draining", "another", "r0", false).withState(Member.State.DRAINING));
+        members.add(member("seated beside a gateway", "n0", "r0", false));
+        assertThat(Panel.choose(members, member -> member.id().startsWith("seated")))
+                .extracting(Member::id)
+                .filteredOn(id -> id.startsWith("seated"))
+                .containsExactly("seated");
+    }
+
+    @Test
+    void onlyARecoveryDismissesAPanel() {
+        Panel panel = new Panel(3, Set.of(new Panel.Seat("w", new Address("w", 1), 1)), Set.of());
+        assertThat(panel.in(1000)).isEqualTo(panel);
+        assertThat(panel.in(Lineage.after(3, Instant.now()))).isEqualTo(Panel.NONE);
+    }
+
+    /** Three gateways and the workers, dealt to the racks in turn. */
+    private static List<Member> cluster(int workers, int racks) {
+        return IntStream.range(0, 3 + workers)
+                .mapToObj(number -> member("n" + number, "n" + number, "r" + number % racks, number < 3))
+                .toList();
+    }
+
+    private static Member member(String id, String machine, String rack, boolean gateway) {
+        return new Member(id, new Address("host", 1), machine, rack, gateway, true, 1, 1, Member.State.ACTIVE);
+    }
+}
