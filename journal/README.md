@@ -92,7 +92,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 |---|---|
 | [Consensus](consensus.md) | Ratis, and a gateway that may have forgotten its votes |
 | [Founding](founding.md) | Why a new cluster needs a command, and where its order is kept |
-| [Witnesses](witnesses.md) | How workers vote while a gateway is absent, and what that cannot cure |
+| [Witnesses](witnesses.md) | How workers vote beside the gateways, and what that cannot cure |
 | [Recovering the catalog](recovering-the-catalog.md) | Going on after most gateways are lost, under running workers |
 | [Calls and heartbeats](calls-and-heartbeats.md) | How nodes talk, and know who is up |
 | [TLS between nodes](tls-links.md) | What replaced our own records, and what it costs |

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Where each worker has just spoken from. One that has moved needs a commit before the catalog says so, and that may need it. */
 public final class Whereabouts {
-    /** While the catalog is stopped, a {@code Onlooker} speaks to every gateway within this time. Otherwise it speaks only to one. */
+    /** While the catalog is stopped, an {@code Onlooker} speaks to every gateway within this time. Otherwise it speaks only to one. */
     private static final Duration LASTS = Duration.ofSeconds(15);
 
     private final Map<String, Address> addresses = CacheBuilder.newBuilder()

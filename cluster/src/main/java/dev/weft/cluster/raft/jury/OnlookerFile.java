@@ -26,7 +26,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
-/** Keeps what a {@link Onlooker} has seen on its disk, for when the whole cluster is restarted. */
+/** Keeps what an {@link Onlooker} has seen on its disk, for when the whole cluster is restarted. */
 final class OnlookerFile implements AutoCloseable {
     private static final Logger log = Logger.get(OnlookerFile.class);
     private static final int FORMAT = 1;
@@ -100,7 +100,7 @@ final class OnlookerFile implements AutoCloseable {
                     ? new Shown(new Sighting(stored.mark, stored.revision), stored.entry.orElse(EntryId.NONE))
                     : Shown.NOTHING;
         } catch (IOException | IllegalArgumentException _) {
-            // A worker that cannot remember is no witness.
+            // A worker that cannot remember has seen nothing.
             return Shown.NOTHING;
         }
     }
