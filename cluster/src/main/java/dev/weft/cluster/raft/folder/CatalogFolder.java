@@ -2,6 +2,7 @@ package dev.weft.cluster.raft.folder;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.io.MoreFiles;
@@ -135,7 +136,7 @@ public final class CatalogFolder {
             Files.delete(unused.path());
         }
         for (LogSegmentFile segment : survey.segments()) {
-            if (segment == survey.segments().getLast()
+            if (segment.path().equals(survey.segments().getLast().path())
                     || !segment.isWhole()
                     || segment.namedEnd().isEmpty()) {
                 segment.rewrite();
@@ -321,7 +322,7 @@ public final class CatalogFolder {
     }
 
     private void moveHistoryAway() throws IOException {
-        Path group = logs.getParent();
+        Path group = requireNonNull(logs.getParent());
         if (Files.exists(group)) {
             Path aside = Files.createTempDirectory(root.getParent(), "abandoned-");
             DurableFiles.sync(root.getParent());

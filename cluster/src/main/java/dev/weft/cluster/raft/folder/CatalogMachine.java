@@ -36,6 +36,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds Raft's log to the pure state machine, and saves and loads its image. Once it is stopped, as by a write that
@@ -57,12 +58,12 @@ public final class CatalogMachine extends BaseStateMachine {
     private final StateMachineStorage storage = new Images();
     private final Object progress = new Object();
     private final AtomicReference<String> stopped = new AtomicReference<>();
-    private volatile SnapshotInfo latestImage;
+    private volatile @Nullable SnapshotInfo latestImage;
     private volatile EntryId imageEnd = EntryId.NONE;
     private long appliedNonce = EntryId.UNKNOWN;
     private volatile boolean writing;
     private volatile long flushingIndex = RaftLog.INVALID_LOG_INDEX;
-    private volatile Thread logWriter;
+    private volatile @Nullable Thread logWriter;
 
     public CatalogMachine(
             CatalogFolder folder,
@@ -234,7 +235,7 @@ public final class CatalogMachine extends BaseStateMachine {
     }
 
     @Override
-    public SnapshotInfo getLatestSnapshot() {
+    public @Nullable SnapshotInfo getLatestSnapshot() {
         return latestImage;
     }
 
@@ -294,7 +295,7 @@ public final class CatalogMachine extends BaseStateMachine {
     /** Ratis's own storage goes by files of digests, and one that a full disk has left empty hides every image from it. */
     private final class Images implements StateMachineStorage {
         @Override
-        public SnapshotInfo getLatestSnapshot() {
+        public @Nullable SnapshotInfo getLatestSnapshot() {
             return latestImage;
         }
 

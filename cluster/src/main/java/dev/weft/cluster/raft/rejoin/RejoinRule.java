@@ -76,8 +76,9 @@ public final class RejoinRule {
         long term = all.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
         int majority = voters.size() / 2 + 1;
 
-        List<ReplicaStatus> working =
-                heard.stream().filter(one -> one != self && one.caughtUp()).toList();
+        List<ReplicaStatus> working = answers.stream()
+                .filter(one -> voters.contains(one.address()) && one.caughtUp())
+                .toList();
         if (working.size() >= majority && working.stream().anyMatch(one -> one.leader() && one.term() == term)) {
             return new Bound(term, newest.last(), false);
         }

@@ -5,6 +5,7 @@ import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.rejoin.RejoinRule.Bound;
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a restarted gateway behave as if it remembered all that it may have promised. It starts shut; once
@@ -12,7 +13,7 @@ import java.util.Optional;
  * own rules protect the log again.
  */
 public final class VoterGate {
-    private Bound bound;
+    private @Nullable Bound bound;
     private boolean forced;
     private boolean caughtUp;
     private boolean unvouched;
@@ -35,7 +36,7 @@ public final class VoterGate {
      * {@link Lineage}.
      */
     public synchronized void learnByForce(Bound found, Instant now) {
-        long term = forced ? bound.term() : Lineage.after(Math.max(found.term(), termFloor()), now);
+        long term = forced ? termFloor() : Lineage.after(Math.max(found.term(), termFloor()), now);
         bound = new Bound(term, found.last(), found.leaderless());
         forced = true;
     }
@@ -62,7 +63,7 @@ public final class VoterGate {
 
     /** The log that we had to reach, if we have reached it. */
     public synchronized Optional<LogPosition> reached() {
-        return caughtUp ? Optional.of(bound.last()) : Optional.empty();
+        return Optional.ofNullable(bound).filter(_ -> caughtUp).map(Bound::last);
     }
 
     /** Notes our log's progress, and tells whether it has ever reached the bound. */

@@ -47,6 +47,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /** Sends Ratis's messages as calls of ours. {@link ReplicaService} receives them. */
 final class RatisTransport implements ServerFactory, RaftServerRpc {
@@ -63,8 +64,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     private final Replica replica;
     private final Map<RaftPeerId, Link> links = new ConcurrentHashMap<>();
-    private Ballot ballot;
-    private CommitGate commits;
+    private @Nullable Ballot ballot;
+    private @Nullable CommitGate commits;
 
     /**
      * What a leader adds to a message of Ratis.
@@ -286,7 +287,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     private Link linkOf(RaftRpcRequestProto header, long term) throws IOException {
         Link link = links.get(RaftPeerId.valueOf(header.getReplyId()));
-        if (link.commits.term() != term) {
+        if (link == null || link.commits.term() != term) {
             throw new InterruptedIOException("The term is over");
         }
         return link;

@@ -37,6 +37,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica running: opens it, sees it through the rejoin rule, and opens another if it stops working. A failure
@@ -86,7 +87,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final FolderScrubber scrubber;
 
     /** The latest replica, which may have stopped. It is null until one has been opened. */
-    private volatile Opened opened;
+    private volatile @Nullable Opened opened;
 
     private volatile Optional<String> failure = Optional.empty();
     private volatile FolderChange changeDue = FolderChange.NONE;
@@ -330,7 +331,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     private void reopenAfter(Replica replica, String reason, FolderChange change) throws InterruptedException {
         synchronized (this) {
-            if (opened.replica != replica) {
+            if (!isLatest(replica)) {
                 throw new GatewayNotAnswering("its replica has just started again");
             }
             changeDue = change;
@@ -341,13 +342,18 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     private void awaitSuccessorOf(Replica replica) throws InterruptedException {
         Deadline deadline = Deadline.after(REOPEN_TIMEOUT);
-        while (opened.replica == replica) {
+        while (isLatest(replica)) {
             if (deadline.passed()) {
                 throw new ClusterException(
                         "The gateway %s will go on once it can, but %s".formatted(self, failure.orElse("it is slow")));
             }
             Thread.sleep(TICK);
         }
+    }
+
+    private boolean isLatest(Replica replica) {
+        Opened now = opened;
+        return now != null && now.replica.equals(replica);
     }
 
     private void tick() {
@@ -415,7 +421,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         }
         changeDue.make();
         Optional<Replica.Promises> promised =
-                changeDue == FolderChange.NONE ? before.flatMap(Replica::promises) : Optional.empty();
+                changeDue.equals(FolderChange.NONE) ? before.flatMap(Replica::promises) : Optional.empty();
         FolderSurvey survey = folder.survey();
         Set<Address> voters = folder.voters(survey);
         boolean onlyCopy = (voters.isEmpty() ? gateways.size() : voters.size()) == 1;

@@ -3,13 +3,14 @@ package dev.weft.cluster.raft.replica;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.Deadline;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Notices a replica that can reach its leader, and is behind it, and yet has made no progress for a long time. */
 final class StallDetector {
     static final Duration PATIENCE = Duration.ofSeconds(8);
 
     private final Clock clock;
-    private Deadline progressDue;
+    private @Nullable Deadline progressDue;
     private boolean stalled;
 
     StallDetector(Clock clock) {

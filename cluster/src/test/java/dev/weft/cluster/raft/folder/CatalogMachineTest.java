@@ -38,7 +38,7 @@ final class CatalogMachineTest {
                 .uncaughtExceptionHandler((_, failure) -> uncaught.complete(failure))
                 .start(() -> {
                     try {
-                        machine.applyTransaction(aChangeFor(machine));
+                        var _ = machine.applyTransaction(aChangeFor(machine));
                     } catch (OutOfMemoryError _) {
                         // Ratis catches everything.
                     }

@@ -110,7 +110,8 @@ final class ReplicaTest {
         FutureTask<AppendEntriesReplyProto> older = new FutureTask<>(() -> append(entries(1, common, 1)));
         FutureTask<AppendEntriesReplyProto> newer = new FutureTask<>(() -> appendWithResends(entries(2, common, 2)));
         // Each sync of the log takes this lock.
-        synchronized (folder) {
+        CatalogFolder syncs = folder;
+        synchronized (syncs) {
             Thread.ofPlatform().start(older);
             await("the older entry", () -> replica.log().last().index() == 1);
             Thread sender = Thread.ofPlatform().start(newer);
