@@ -72,3 +72,6 @@ Only the process that was announced refuses, so its successor serves at once. An
 
 At 37 s each, 400 nodes take four hours to restart. A rack needed no rule of its own: each node is already judged as if all announced nodes were gone, for the catalog and for the copies of files.
 So `ANNOUNCE RACK` writes all absences in one change, and the command waits for one reading in which no node waits for anything. Nodes that are down are left out, since an absence would stop the repair of their copies.
+
+Six local nodes in three racks, each with a gateway, were restarted rack by rack beside a job and a client that loaded and counted. On very busy cores `weft away --rack` took 24, 6 and 8 s, and all 8 confirmed loads were there.
+One load failed: it had chosen a gateway that was back, but still starting. Such a gateway now sends the same header as one that leaves.

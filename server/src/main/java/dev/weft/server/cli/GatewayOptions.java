@@ -62,7 +62,7 @@ public final class GatewayOptions {
 
     /**
      * Does work that is safe to repeat. If a gateway is lost, the work starts again with the next, and if another node
-     * fails, with the same. A gateway that is about to be restarted is tried last.
+     * fails, with the same. A gateway that is being restarted is tried last.
      */
     public <T> T inTurn(GatewayWatchdog.Work<T> work) throws IOException, SQLException {
         if (patienceSeconds < 1) {
@@ -74,7 +74,7 @@ public final class GatewayOptions {
         int named = gateways.size();
         for (int index = 0; ; index++) {
             try (var gatewayWatchdog = new GatewayWatchdog(gateways.get(index))) {
-                if (gatewayWatchdog.isAway() && named > 1 && index < named) {
+                if (gatewayWatchdog.isRestarting() && named > 1 && index < named) {
                     gateways.add(gateways.get(index));
                     continue;
                 }

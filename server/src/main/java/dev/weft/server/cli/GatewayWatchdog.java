@@ -36,7 +36,7 @@ public final class GatewayWatchdog implements AutoCloseable {
     private final Gateway gateway;
     private final CompletableFuture<GatewayLost> loss = new CompletableFuture<>();
     private final Thread watcher;
-    private final boolean away;
+    private final boolean restarting;
 
     /** Returns once the gateway has answered, or throws {@link GatewayLost}. */
     public GatewayWatchdog(Gateway gateway) {
@@ -46,13 +46,13 @@ public final class GatewayWatchdog implements AutoCloseable {
         if (headers.containsKey(Probe.NO_CLIENTS_HEADER)) {
             throw gateway.unreachable(socket, new IOException(headers.get(Probe.NO_CLIENTS_HEADER)));
         }
-        away = headers.containsKey(Probe.AWAY_HEADER);
+        restarting = headers.containsKey(Probe.RESTARTING_HEADER);
         watcher = Thread.ofPlatform().daemon().name("gateway-watchdog").start(() -> watch(socket));
     }
 
-    /** Whether the gateway said at first that it is about to be restarted. */
-    public boolean isAway() {
-        return away;
+    /** Whether the gateway said at first that it is about to be restarted, or still starting. */
+    public boolean isRestarting() {
+        return restarting;
     }
 
     /**

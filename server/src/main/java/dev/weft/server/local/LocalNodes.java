@@ -230,12 +230,12 @@ public final class LocalNodes {
                                 nodes.stream().filter(not(found::contains)).toList())
                         .filter(others -> others.isEmpty() || areAvoided(others, gateway))
                         .isPresent()
-                && (isAway(gateway) || ask(gateway, "SHOW SCHEMAS").isPresent());
+                && (isRestarting(gateway) || ask(gateway, "SHOW SCHEMAS").isPresent());
     }
 
-    private boolean isAway(int gateway) {
+    private boolean isRestarting(int gateway) {
         try (var watchdog = new GatewayWatchdog(gateway(gateway))) {
-            return watchdog.isAway();
+            return watchdog.isRestarting();
         } catch (CommandException _) {
             return false;
         }

@@ -85,7 +85,7 @@ public final class AwayGate implements ContainerRequestFilter, ContainerResponse
     @Override
     public void filter(ContainerRequestContext request, ContainerResponseContext response) {
         if (request.getUriInfo().getPath().equals("health") && leaving.takesNothingNew()) {
-            response.getHeaders().putSingle(Probe.AWAY_HEADER, "true");
+            response.getHeaders().putSingle(Probe.RESTARTING_HEADER, "true");
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.sql.trino.web;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.inject.Inject;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.sql.spi.web.Probe;
 import io.trino.server.StartupStatus;
 import jakarta.annotation.Priority;
 import jakarta.ws.rs.container.ContainerRequestContext;
@@ -57,6 +58,9 @@ public final class StartupGate implements ContainerRequestFilter, ContainerRespo
 
     @Override
     public void filter(ContainerRequestContext request, ContainerResponseContext response) {
+        if (request.getUriInfo().getPath().equals("health") && !startup.isStartupComplete()) {
+            response.getHeaders().putSingle(Probe.RESTARTING_HEADER, "true");
+        }
         if (response.getStatus() == Response.Status.NOT_FOUND.getStatusCode() && continuesStatement(request)) {
             response.setEntity(FORGOTTEN, new Annotation[0], MediaType.TEXT_PLAIN_TYPE);
         }
