@@ -70,6 +70,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Tasks without HTTP](tasks-without-http.md) | Why queries run over our own links |
 | [Admission](admission.md) | One controller ahead of the engine, against overload and hostile clients |
 | [Mending Trino](mending-trino.md) | Why its wrong answers are cured method by method, and what a comparison with DuckDB found |
+| [Trino's later fixes](upstream-fixes.md) | Why Weft stays on 483, and which later cures of wrong answers it has taken or left |
 | [One result](one-result.md) | How the uses of a `WITH` query or a view come to agree |
 | [Stopping queries](stopping-queries.md) | A checkpoint in every loop of the engine, put there as its classes are loaded |
 | [Queries that fill the heap](full-heaps.md) | How a node survives memory that Trino does not count |

@@ -138,6 +138,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A comparison of rows was taken for never NULL, which also let NULL into a NOT NULL column](comparison-of-rows-was-taken-for-never-null.md) | D3 | fixed |
 | WRONG | [A NULLIF or a CASE among the items of an IN list changed the answer for the other items](computed-item-of-a-list-overwrote-the-value.md) |  | fixed |
 | WRONG | [The console rounded times to milliseconds](console-rounded-times.md) |  | fixed |
+| WRONG | [A date began an hour off on the days when the clocks change](date-began-an-hour-off-when-the-clocks-changed.md) |  | fixed |
 | WRONG | [`date_diff` counted a unit that lacked less than a millisecond](date-diff-counted-an-incomplete-unit.md) |  | fixed |
 | WRONG | [A filter on a text cast to a date lost the years that do not have four digits](dates-as-texts-were-lost-outside-four-digits.md) |  | fixed |
 | WRONG | [A decimal just beyond the middle of two reals became the farther one](decimal-became-the-farther-real.md) |  | fixed |
@@ -150,18 +151,22 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Equal values were merged before a join's or a subquery's condition could tell them apart](equal-values-were-merged-before-a-condition.md) |  | fixed |
 | WRONG | [A join's condition was dropped when another made its two sides the same](equality-was-dropped-when-its-sides-became-the-same.md) |  | fixed |
 | WRONG | [On the short path, `fail` returned its message](fail-returned-its-message.md) | O1 | fixed |
+| WRONG | [Times beyond their types became other times](far-times-wrapped-round.md) |  | fixed |
 | WRONG | [A field of a row whose TRY_CAST failed had a value](field-of-a-failed-cast-had-a-value.md) |  | fixed |
 | WRONG | [The function format put the last moment of a day into the next](format-rounded-into-the-next-day.md) |  | fixed |
+| WRONG | [Frames misread offsets that vary, or are large or wide](frames-misread-their-offsets.md) |  | fixed |
 | WRONG | [A FULL JOIN lost the unmatched row of a side that had one row and no used column](full-join-lost-a-single-unmatched-row.md) |  | fixed |
 | WRONG | [A window's infinite range was wrong at an infinite key](infinite-range-missed-the-other-infinity.md) |  | fixed |
 | WRONG | [An infinite `REAL` was not found in a list of doubles](infinite-real-was-not-found-in-a-list-of-doubles.md) |  | fixed |
 | WRONG | [A view that runs as its reader had two results through another user's view](invoker-view-had-two-results.md) | O9 | fixed |
+| WRONG | [A join dropped rows of a page that had one key throughout](join-dropped-a-page-of-one-key.md) |  | fixed |
 | WRONG | [A join of CHAR to VARCHAR lost every row whose key was shorter than its column](join-of-char-and-varchar-found-nothing.md) | D14 | fixed |
 | WRONG | [Several JSON functions rounded a fraction to a double's digits](json-fractions-are-read-as-doubles.md) |  | fixed |
 | WRONG | [json_extract_scalar inside transform read another value than the one it named](json-in-transform-read-another-value.md) | D4 | fixed |
 | WRONG | [Keys of JSON that differ in case were taken for one](json-keys-were-compared-without-case.md) | O3 | fixed |
 | WRONG | [Equal JSON objects differed if their keys came in another order](json-objects-are-compared-as-texts.md) |  | fixed |
 | WRONG | [Arithmetic in a JSON path rounded a long fraction to a double](json-path-computes-with-doubles.md) |  | fixed |
+| WRONG | [A join's keys filtered its rows away if they held NULL or NaN](keys-with-null-filtered-a-joins-rows-away.md) |  | fixed |
 | WRONG | [A lambda read a key of the JSON column that its argument hid](lambda-read-the-json-column-that-it-hid.md) |  | fixed |
 | WRONG | [A decimal that was too large for its type became another number](large-decimal-was-stored-as-another-number.md) | D15 | fixed |
 | WRONG | [A quotient of decimals that was too large became another number](large-quotient-became-another-number.md) |  | fixed |
@@ -169,10 +174,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A row without a match in a left join was counted as no row, or got values from a lateral subquery](left-join-computed-values-without-a-match.md) | D8 | fixed |
 | WRONG | [Under a LIMIT, a ROLLUP of no rows lost its total](limit-dropped-the-total-of-no-rows.md) |  | fixed |
 | WRONG | [Under a LIMIT, FETCH FIRST WITH TIES gave any rows instead of the first](limit-took-any-rows-of-a-limit-with-ties.md) |  | fixed |
+| WRONG | [`listagg` dropped its last 1,024 values if it had a multiple of 1,024](listagg-dropped-its-last-values.md) |  | fixed |
 | WRONG | [A listing that named one table was empty, without an error, if the catalog was out of reach](listing-of-one-table-was-empty-in-an-outage.md) |  | fixed |
 | WRONG | [A slice of the greatest length was empty](longest-slice-was-empty.md) |  | fixed |
 | WRONG | [A request to S3 or a catalog service could arrive after SETTLE WRITES had succeeded](lost-request-landed-after-the-settling.md) |  | fixed |
 | WRONG | [The mean of bigints over a window depended on the order of its rows](mean-of-bigints-over-a-window-was-inexact.md) | O8 | fixed |
+| WRONG | [`avg` of a wide decimal was another number, or failed](mean-of-wide-decimals-lost-its-scale.md) | D207 | fixed |
 | WRONG | [A MERGE doubled a row that two source rows reached through different clauses](merge-doubled-a-row-that-two-clauses-changed.md) |  | fixed |
 | WRONG | [`s.length()` of a lambda's argument or of a result's column was that of the table's column](methods-of-columns-of-one-name-were-taken-for-one.md) |  | fixed |
 | WRONG | [Moving sums and averages kept the damage of an outlier, and window sums of bigints wrapped round](moving-sum-remembered-an-outlier.md) | D6 | fixed |
@@ -182,6 +189,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [from_unixtime took NaN for the first moment of 1970](nan-was-the-first-moment-of-1970.md) |  | fixed |
 | WRONG | [A JSON number such as 1.0E10 differed from itself once it had been extracted](one-json-number-gets-two-spellings.md) |  | fixed |
 | WRONG | [The order of a table's columns decided which tied row a source took](order-of-columns-decided-a-tie.md) |  | fixed |
+| WRONG | [Under an outer `LIMIT`, a subquery's `ORDER BY ... LIMIT` took the first rows of each file](outer-limit-took-the-first-rows-of-each-file.md) |  | fixed |
+| WRONG | [Parquet's decoders misread three rare layouts](parquet-decoders-misread-rare-layouts.md) |  | fixed |
+| WRONG | [Beside a distinct aggregate, a plain one covered only one of its values](plain-aggregate-covered-one-distinct-value.md) |  | fixed |
 | WRONG | [Between precise timestamps with a zone, days and months were counted in UTC](precise-timestamps-counted-months-in-utc.md) |  | fixed |
 | WRONG | [`PREPARE` swapped the parameters of `trim`](prepare-swapped-the-parameters-of-trim.md) |  | fixed |
 | WRONG | [A `WITH` query or a view that a statement used twice had two results](query-used-twice-had-two-results.md) |  | fixed |
@@ -193,16 +203,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A right or full join with a LATERAL, an UNNEST or a JSON_TABLE repeated or lost rows](right-join-repeated-the-rows-of-a-lateral.md) |  | fixed |
 | WRONG | [Four or more sums of a CASE tested their conditions once for all equal values](row-of-sums-tested-its-conditions-once.md) |  | fixed |
 | WRONG | [The rows of ORDER BY with FETCH FIRST WITH TIES came unsorted](rows-with-ties-came-unsorted.md) |  | fixed |
+| WRONG | [`random()` was drawn too often or too seldom](rules-repeated-merged-or-moved-a-draw.md) | D206 | fixed |
 | WRONG | [A sequence of precise timestamps went beyond its end](sequence-of-timestamps-passed-its-end.md) |  | fixed |
 | WRONG | [A shared answer kept yesterday's date in a zone with an odd offset](shared-answer-kept-yesterdays-date.md) |  | fixed |
 | WRONG | [A shared answer could outlive the version that it was read from](shared-answer-outlived-its-version.md) |  | fixed |
 | WRONG | [CASE a WHEN ... took a NULL for zero if the value after WHEN had a condition of its own](simple-case-took-null-for-zero.md) |  | fixed |
 | WRONG | [A write under a clock that was set back can change what `FOR TIMESTAMP AS OF` shows of a quiet table](slow-clock-changes-a-quiet-tables-past.md) |  | fixed |
+| WRONG | [Many functions and rules gave small wrong answers that Trino had fixed since our version](small-wrong-answers-that-trino-had-fixed.md) |  | fixed |
+| WRONG | [Threads shared a function's buffer, and a join lost rows](threads-shared-a-functions-buffer.md) |  | fixed |
 | WRONG | [The time of day before 1970, LIKE with an emoji, and array_except of an empty array were wrong](three-functions-gave-wrong-values.md) | D16 | fixed |
 | WRONG | [Around a subquery with an OFFSET, FETCH FIRST WITH TIES gave other rows](ties-were-chosen-among-skipped-rows.md) |  | fixed |
 | WRONG | [A time of day was taken to be later than 23:59:59.999](time-of-day-compared-with-the-last-second.md) |  | fixed |
 | WRONG | [A timestamp plus a very long interval wrapped round](timestamp-plus-a-long-interval-wrapped-round.md) |  | fixed |
 | WRONG | [A timestamp that was compared with a constant with a zone passed other rows than with a column](timestamps-compared-with-a-zone.md) | D9 | fixed |
+| WRONG | [Trimming other characters off a `CHAR` took its spaces too](trimmed-char-lost-its-spaces.md) | D213 | fixed |
 | WRONG | [date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed](truncated-time-compared-with-the-last-year.md) |  | fixed |
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
 | WRONG | [On the short path, `TRY` caught the failure of an operand that a query skips](try-caught-an-operand-that-a-query-skips.md) |  | fixed |
@@ -236,6 +250,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A write whose gateway had forgotten it failed without saying that it may have been made](forgotten-write-failed-without-advice.md) |  | fixed |
 | PROMISE | [JDBC could not read the metadata of a prepared `TRAIN`](jdbc-could-not-describe-a-training.md) |  | fixed |
 | PROMISE | [JSON output quoted a row's decimal beside a time](json-output-quotes-a-decimal-beside-a-time.md) |  | fixed |
+| PROMISE | [A write's reply that was asked for again late got a 404 from a busy gateway](late-repeat-of-a-writes-reply-got-404.md) |  | fixed |
 | PROMISE | [`JOIN LATERAL ... USING` gave an internal error](lateral-with-using-was-an-internal-error.md) |  | fixed |
 | PROMISE | [`t.j.a.bigint()` was refused](long-json-path-before-a-method-is-refused.md) |  | fixed |
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |

@@ -29,3 +29,16 @@ SELECT floor(half) AS below, ceil(half) AS above, floor(-half) AS minus_below, c
 SELECT TRY(CAST(least AS decimal(38, 30))) AS widened, TRY(huge < half) AS compared, TRY(least / -1) AS negated, TRY(huge / 0.1) AS tenfold FROM wide;
 > widened | compared | negated | tenfold
 > NULL | NULL | NULL | NULL
+
+-- The sum behind a mean may pass 128 bits, in either direction.
+SELECT avg(CAST(IF(i <= 3, DECIMAL '700000000000000000000000000000000000', 0) AS decimal(38, 2))) AS large,
+    avg(CAST(50 AS decimal(38, 34))) AS fifty, avg(CAST(-50 - i % 2 AS decimal(38, 34))) AS negative
+FROM UNNEST(sequence(1, 1000)) t(i);
+> large | fifty | negative
+> 2100000000000000000000000000000000.00 | 50.0000000000000000000000000000000000 | -50.5000000000000000000000000000000000
+SELECT DISTINCT avg(CAST(50 AS decimal(38, 34))) OVER (ORDER BY i ROWS 500 PRECEDING) AS fifty FROM UNNEST(sequence(1, 1000)) t(i);
+> fifty
+> 50.0000000000000000000000000000000000
+SELECT avg(DECIMAL '-85070591730234615865843651857942052864') AS least FROM (VALUES 1, 2);
+> least
+> -85070591730234615865843651857942052864

@@ -69,3 +69,10 @@ SELECT (SELECT n FROM readings WHERE r = d ORDER BY n LIMIT 1) AS least FROM cit
 > least
 > 4
 > 4
+
+-- Below a DISTINCT, a join gives each of the partners that can be told apart.
+SELECT DISTINCT CAST(b.x AS varchar) AS partner FROM (VALUES 0e0, 5e0) a(x) LEFT JOIN (VALUES 0e0, -0e0) b(x) ON a.x = b.x ORDER BY 1;
+> partner
+> -0E0
+> 0E0
+> NULL

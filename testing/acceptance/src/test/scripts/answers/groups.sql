@@ -88,3 +88,37 @@ SELECT OVERLAY(s PLACING r FROM 2) FROM (VALUES ('abc', 'x')) t(s, r) GROUP BY s
 > ERROR: line 1:8: 'OVERLAY(s PLACING r FROM 2)' must be an aggregate expression or appear in GROUP BY clause
 SELECT varchar::chr(n), count(*) FROM (VALUES 65) t(n);
 > ERROR: line 1:8: 'varchar::chr(n)' must be an aggregate expression or appear in GROUP BY clause
+
+-- A list has all its values, whatever their number.
+SELECT length(listagg('x', '') WITHIN GROUP (ORDER BY i)) AS all_values FROM UNNEST(sequence(1, 2048)) t(i);
+> all_values
+> 2048
+SELECT count_if(length(list) <> i) AS short FROM (SELECT i, listagg('x', '') WITHIN GROUP (ORDER BY i) OVER (ORDER BY i) AS list FROM UNNEST(sequence(1, 1030)) t(i));
+> short
+> 0
+SELECT i % 2, "listagg"('x', '', true, '', false) FROM UNNEST(sequence(1, 4)) t(i) GROUP BY 1;
+> ERROR: listagg needs WITHIN GROUP (ORDER BY ...)
+SELECT map_values(numeric_histogram(5, x)) AS weights FROM (VALUES nan(), nan(), 1e0) t(x);
+> weights
+> [1.0, 2.0]
+
+-- A plain aggregate covers all rows, beside a distinct one of a column that a join makes equal.
+SELECT shop, count(*) AS sales, min(items.item) AS least, count(DISTINCT sold.item) AS kinds
+FROM (VALUES ('north', 4), ('north', 6), ('north', 6), ('south', 8)) sold(shop, item) RIGHT JOIN (VALUES 4, 6, 8, 9) items(item) ON sold.item = items.item
+WHERE sold.item > (SELECT min(floor) FROM (VALUES 0, 1) t(floor)) GROUP BY shop ORDER BY shop;
+> shop | sales | least | kinds
+> north | 3 | 4 | 2
+> south | 1 | 8 | 1
+
+-- Threads do not share what a lambda's functions keep.
+CREATE TABLE many AS SELECT a * 1000 + b AS id FROM UNNEST(sequence(0, 199)) p(a), UNNEST(sequence(0, 999)) q(b);
+> changed: 200000
+INSERT INTO many SELECT id + 200000 FROM many;
+> changed: 200000
+INSERT INTO many SELECT id + 400000 FROM many;
+> changed: 400000
+SELECT count_if(total <> 4 * g) AS wrong FROM (
+    SELECT id / 4 AS g, reduce_agg(id / 4, 0, (sum, x) -> sum + array_max(array_distinct(ARRAY[x, x, -1])), (a, b) -> array_max(array_distinct(ARRAY[a, a, -1])) + b) AS total
+    FROM many GROUP BY 1);
+> wrong
+> 0

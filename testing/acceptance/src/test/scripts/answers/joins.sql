@@ -89,3 +89,40 @@ SELECT * FROM t RIGHT JOIN LATERAL (SELECT 1 AS id) USING (id);
 SELECT count(*) AS pairs FROM LATERAL (SELECT 1 AS id) u JOIN t USING (id);
 > pairs
 > 1
+
+-- Keys that hold NULL or NaN do not filter the other side's rows away.
+CREATE TABLE wide AS SELECT id, id % 20 AS k, CAST(NULL AS integer) AS absent, ARRAY[1e0 * id] AS point FROM UNNEST(sequence(0, 9999)) t(id);
+> changed: 10000
+CREATE TABLE narrow AS SELECT * FROM (VALUES (BIGINT '1', CAST(NULL AS integer), ARRAY[nan()]), (2, NULL, ARRAY[5e0])) t(k, absent, point);
+> changed: 2
+SELECT count(*) AS n FROM wide JOIN narrow ON wide.k = narrow.k AND wide.absent IS NOT DISTINCT FROM narrow.absent;
+> n
+> 1000
+SELECT count(*) AS n FROM wide JOIN narrow ON wide.point < narrow.point;
+> n
+> 5
+
+-- A subquery's first rows are those of all its files.
+INSERT INTO wide SELECT id + 10000, k, absent, point FROM wide;
+> changed: 10000
+INSERT INTO wide SELECT id + 20000, k, absent, point FROM wide;
+> changed: 20000
+SELECT count(*) AS n, min(id) > 39994 AS last FROM (SELECT a.id FROM (SELECT id FROM wide ORDER BY id DESC LIMIT 5) a LEFT JOIN narrow b ON a.id = b.k LIMIT 4);
+> n | last
+> 4 | true
+SELECT count(*) AS n, count_if(id < 39994) AS others
+FROM (SELECT * FROM ((SELECT id FROM wide ORDER BY id DESC LIMIT 5) UNION ALL (SELECT id FROM wide ORDER BY id DESC LIMIT 6)) LIMIT 4);
+> n | others
+> 4 | 0
+
+-- Each of three rows with one key has partners that just fill a page.
+SET SESSION spill_enabled = false;
+SET SESSION join_reordering_strategy = 'NONE';
+SET SESSION join_distribution_type = 'BROADCAST';
+SELECT count(*) AS n, count(DISTINCT a.id) AS left_rows, max(b.id) AS last
+FROM (SELECT id, k FROM (SELECT id FROM wide WHERE id < 3), (SELECT min(k) AS k FROM narrow)) a JOIN (SELECT id, 1 + id / 8192 AS k FROM wide) b ON a.k = b.k;
+> n | left_rows | last
+> 24576 | 3 | 8191
+RESET SESSION spill_enabled;
+RESET SESSION join_reordering_strategy;
+RESET SESSION join_distribution_type;

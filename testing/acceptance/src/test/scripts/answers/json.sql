@@ -97,3 +97,8 @@ CREATE VIEW all_elements AS SELECT j.list[*] AS elements FROM (VALUES JSON '{"li
 SELECT * FROM all_elements;
 > elements
 > [1,2]
+
+SELECT json_array_contains(JSON '{}', nan()) AS no_array, json_array_contains(JSON '[0.0]', nan()) AS absent,
+    CAST(CAST(JSON 'null' AS variant) AS map(varchar, integer)) AS no_map, CAST(CAST(JSON 'null' AS variant) AS row(a integer)) AS no_row;
+> no_array | absent | no_map | no_row
+> NULL | false | NULL | NULL

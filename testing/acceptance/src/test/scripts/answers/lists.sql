@@ -68,3 +68,10 @@ FROM pairs ORDER BY id;
 SELECT CASE nan() WHEN nan() THEN 'own' WHEN x THEN 'other' ELSE 'none' END AS branch FROM UNNEST(ARRAY[1e0]) u(x);
 > branch
 > none
+
+-- An array of one repeated element is found as its equal is.
+SELECT repeat(i, 3) IN (ARRAY[1, 1, 1], ARRAY[5]) AS listed, element_at(MAP(ARRAY[ARRAY[1, 1, 1], ARRAY[2], ARRAY[3], ARRAY[4]], ARRAY[1, 2, 3, 4]), repeat(i, 3)) AS entry
+FROM (VALUES 1, 2) t(i) ORDER BY i;
+> listed | entry
+> true | 1
+> false | NULL

@@ -94,3 +94,8 @@ ORDER BY id;
 > 2 | false | NULL
 > 3 | NULL | NULL
 > 4 | true | true
+
+-- Two arrays of whole numbers are the same array of doubles, so a subquery cannot count on finding only one of them.
+SELECT (SELECT a FROM (VALUES ARRAY[9007199254740992], ARRAY[9007199254740993]) i(a) WHERE a = o.d ORDER BY a LIMIT 1) AS least
+FROM (VALUES ARRAY[9007199254740992e0], ARRAY[1e0]) o(d) ORDER BY d;
+> ERROR: line 1:9: Given correlated subquery is not supported

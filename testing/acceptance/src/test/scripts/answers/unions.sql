@@ -33,3 +33,6 @@ INSERT INTO u WITH s AS (SELECT id FROM t LIMIT 3) TABLE s UNION ALL SELECT coun
 WITH s AS (SELECT id FROM small LIMIT 3) SELECT count(*) AS n FROM (TABLE t UNION ALL TABLE s) JOIN s USING (id);
 > n
 > 6
+
+WITH RECURSIVE r(a, b) AS (SELECT 1 AS a, 10 AS b UNION ALL CORRESPONDING SELECT b, a + 1 AS a FROM r WHERE a < 3) SELECT * FROM r;
+> ERROR: line 1:51: A recursive query cannot use CORRESPONDING; list its step's columns in order

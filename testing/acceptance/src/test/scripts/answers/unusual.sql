@@ -76,3 +76,15 @@ SELECT * FROM TABLE(sequence(1, reduce(ARRAY[1, 2], 0, (a, b) -> a + b, a -> a))
 > ERROR: line 1:33: Constant expression cannot contain a lambda; write its value
 CREATE TABLE parted (a integer) WITH (partitioned_by = transform(ARRAY['A'], name -> lower(name)));
 > ERROR: line 1:39: Invalid value for catalog 'weft' table property 'partitioned_by': Cannot convert [transform(ARRAY['A'], (name) -> lower(name))] to array(varchar)
+
+-- A name that is missing lists nothing.
+CREATE TABLE listed (x integer);
+SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema AND table_name IN ('listed', 'missing', 'absent');
+> table_name
+> listed
+
+SELECT i, (date_add('day', i, DATE '2031-05-01'), INTERVAL '1' DAY) OVERLAPS (DATE '2031-05-01', INTERVAL '1' DAY) AS meets
+FROM UNNEST(sequence(0, 2)) t(i) WHERE (date_add('day', i, DATE '2031-05-01'), DATE '2031-05-09') OVERLAPS (DATE '2031-05-01', DATE '2031-05-03') ORDER BY i;
+> i | meets
+> 0 | true
+> 1 | false

@@ -85,3 +85,42 @@ FROM (SELECT CAST(n AS decimal(38, 0)) k FROM (VALUES 1, 2, 3) x(n)) ORDER BY k;
 SELECT DISTINCT avg(x) OVER () AS mean FROM (VALUES 9000000000000000000, 4, -9000000000000000000, 4) t(x);
 > mean
 > 2.0
+
+-- Offsets may differ from row to row, and be larger than any partition.
+SELECT id, sum(id) OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND o PRECEDING) AS before,
+    sum(id) OVER (ORDER BY id ROWS BETWEEN o FOLLOWING AND UNBOUNDED FOLLOWING) AS after,
+    sum(id) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND o PRECEDING) AS just_before
+FROM (VALUES (1, 0), (2, 5), (3, 1)) t(id, o) ORDER BY id;
+> id | before | after | just_before
+> 1 | 1 | 6 | 1
+> 2 | NULL | NULL | NULL
+> 3 | 3 | NULL | 2
+SELECT p, id, sum(id) OVER (PARTITION BY p ORDER BY id ROWS BETWEEN o FOLLOWING AND 9 FOLLOWING) AS after
+FROM (VALUES (1, 1, 7), (1, 2, 0), (2, 1, 1), (2, 2, 1)) t(p, id, o) ORDER BY p, id;
+> p | id | after
+> 1 | 1 | NULL
+> 1 | 2 | 2
+> 2 | 1 | 2
+> 2 | 2 | NULL
+SELECT id, sum(id) OVER (ORDER BY id GROUPS BETWEEN CURRENT ROW AND o FOLLOWING) AS ahead
+FROM (VALUES (1, 0), (2, 9223372036854775807), (3, 0), (4, 3000000000)) t(id, o) ORDER BY id;
+> id | ahead
+> 1 | 1
+> 2 | 9
+> 3 | 3
+> 4 | 4
+SELECT i, sum(i) OVER (ORDER BY i ROWS CAST(1 AS decimal(25, 0)) PRECEDING) AS two, sum(i) OVER (ORDER BY i GROUPS DECIMAL '100000000000000000000' PRECEDING) AS so_far
+FROM (VALUES 1, 2, 3) t(i) ORDER BY i;
+> i | two | so_far
+> 1 | 1 | 1
+> 2 | 3 | 3
+> 3 | 5 | 6
+
+-- The first way through the pattern adds a value to a long list and then fails. The second does not see that value.
+SELECT way FROM UNNEST(sequence(1, 1027)) t(id) MATCH_RECOGNIZE (
+    ORDER BY id MEASURES IF(count(second.id) = 1, 'second', 'first') AS way
+    PATTERN (^ common+ (first | second) common)
+    DEFINE first AS id = 1026, second AS id = 1026,
+        common AS id <> 1026 AND cardinality(multimap_agg(IF(id <= 1024 OR CLASSIFIER() = 'FIRST', 'long', 'short'), id)['long']) <= 1024);
+> way
+> second

@@ -106,11 +106,6 @@ public record FrozenQuery(
         return new FrozenQuery(query, snapshot, whole, tables, timeMillis, format, attached, readings, content);
     }
 
-    /** Whether the release that froze it computed some expressions of times otherwise. */
-    public boolean predatesFormat4() {
-        return format < 4;
-    }
-
     /** Whether what was trained on it can be done again, since equal bits are promised only within a release. */
     public boolean isOfThisRelease() {
         return format == DataFormat.CURRENT;

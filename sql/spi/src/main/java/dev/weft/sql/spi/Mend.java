@@ -15,4 +15,10 @@ import java.lang.annotation.Target;
 public @interface Mend {
     /** The class from {@code io/trino/} on, or any other in full after a slash, and after a dot the method. */
     String value();
+
+    /**
+     * For a mend that changes a scalar function's result, the {@code DataFormat} of the first release that has it. A version that was
+     * trained earlier computes its {@code TRANSFORM} without the mend.
+     */
+    int since() default 0;
 }

@@ -637,6 +637,43 @@ final class IcebergFiltersTest {
     }
 
     /** Makes a table whose column {@code c} has these values. One statement writes them, so they share a manifest. */
+    @Test
+    void twoDistinctCountsSeeOneSample() {
+        sql.execute("CREATE TABLE twins AS SELECT id, id AS twin FROM UNNEST(sequence(1, 10000)) t(id)");
+        for (String rows : List.of("twins TABLESAMPLE BERNOULLI (50)", "twins WHERE random(2) = 0")) {
+            assertThat(sql.longValue(
+                            "WITH SESSION distinct_aggregations_strategy = 'SPLIT_TO_SUBQUERIES' SELECT sum(DISTINCT id) - sum(DISTINCT twin) FROM "
+                                    + rows))
+                    .as(rows)
+                    .isZero();
+        }
+    }
+
+    @Test
+    void aJoinOnBucketsOfDecimalsKeepsItsRows() {
+        String prices =
+                "SELECT CAST(a * 1000 + b AS decimal(12, 2)) AS price FROM UNNEST(sequence(0, 299)) p(a), UNNEST(sequence(0, 999)) q(b)";
+        sql.execute("CREATE TABLE bucketed WITH (partitioning = ARRAY['bucket(price, 16)']) AS " + prices);
+        sql.execute("CREATE TABLE unbucketed WITH (partitioning = ARRAY['truncate(price, 4000000)']) AS " + prices);
+        sql.execute("INSERT INTO unbucketed SELECT * FROM bucketed");
+
+        assertThat(
+                        sql.longValue(
+                                "WITH SESSION join_distribution_type = 'PARTITIONED', join_reordering_strategy = 'NONE', task_concurrency = 8 SELECT count(*) FROM bucketed JOIN unbucketed USING (price)"))
+                .isEqualTo(600_000);
+    }
+
+    @Test
+    void theHistoryHasARollback() {
+        String table = create("PARQUET", null, "integer", List.of("1"));
+        String history = "SELECT snapshot_id FROM \"%s$history\" ORDER BY made_current_at".formatted(table);
+        Object first = sql.value(history);
+        sql.execute("DELETE FROM " + table);
+        sql.execute("ALTER TABLE %s EXECUTE rollback_to_snapshot(%s)".formatted(table, first));
+
+        assertThat(sql.column(history)).hasSize(3).startsWith(first).endsWith(first);
+    }
+
     private static String create(String format, String partition, String type, List<String> values) {
         String table = "t" + tables++;
         String rows = IntStream.range(0, values.size())

@@ -92,6 +92,9 @@ final class UpgradeTest {
                     weightsForWholeTimesAreNotPublishedForCutOnes(cluster, admin);
                     norAreThoseWhoseQueryCutsTimes(admin);
                 }
+                if (release.equals("45dc9e81")) {
+                    anOldTransformTrimsAsItDid(cluster, admin);
+                }
             }
         }
     }
@@ -117,6 +120,33 @@ final class UpgradeTest {
                         "code: starts afresh");
         assertThat(sql.value(scores.formatted("daily"))).isEqualTo(before);
         sql.execute("TRAIN MODEL daily TO VERSION 20");
+    }
+
+    /** The old build trimmed the space too, so the categories of its export are "a.", "b." and "c.". */
+    private static void anOldTransformTrimsAsItDid(LocalCluster cluster, Sql sql) {
+        sql.execute("""
+                CREATE TABLE marked AS SELECT CAST(chr(97 + i % 3) || ' *' AS char(8)) AS code, i % 3 * 10e0 AS y
+                FROM UNNEST(sequence(1, 300)) t(i)""");
+        sql.execute("""
+                CREATE MODEL trimmed WITH (label = 'y', task = 'regression', hidden = ARRAY[4], activation = 'relu', optimizer = 'adam', batch_size = 32)
+                TRANSFORM (rtrim(code, '*') || '.' AS word, y) AS SELECT code, y FROM marked""");
+        cluster.weft(
+                        "import",
+                        "trimmed",
+                        StoredCluster.FIXTURES
+                                .resolve("45dc9e81/trimmed.safetensors")
+                                .toAbsolutePath()
+                                .toString())
+                .orThrow();
+
+        assertThat(
+                        sql.column(
+                                "SELECT DISTINCT round(prediction, 1) FROM TABLE(predict(model => 'trimmed', input => TABLE(marked))) ORDER BY 1"))
+                .containsExactly(0.2, 9.7, 19.8);
+        assertThatThrownBy(() -> sql.execute("TRAIN MODEL trimmed FOR 1 ITERATIONS"))
+                .hasMessageContainingAll("'word'", "since the upgrade", "REFIT");
+        assertThat(sql.rows("ALTER MODEL trimmed REFIT").toString()).contains("word: starts afresh");
+        sql.execute("TRAIN MODEL trimmed FOR 1 ITERATIONS");
     }
 
     /** A view with such a cast takes the place of the model's table. */

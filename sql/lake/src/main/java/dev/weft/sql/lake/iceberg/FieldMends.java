@@ -4,7 +4,6 @@ import com.google.common.reflect.Reflection;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.spi.Overlay;
-import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergFileWriter;
 import io.trino.plugin.iceberg.IcebergTablePartitioning;
 import io.trino.spi.Page;
@@ -14,6 +13,7 @@ import io.trino.spi.block.Block;
 import io.trino.spi.block.ColumnarArray;
 import io.trino.spi.block.ColumnarMap;
 import io.trino.spi.block.RowBlock;
+import io.trino.spi.type.DecimalType;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Optional;
@@ -103,14 +103,16 @@ public final class FieldMends {
     }
 
     @Fault(
-            is = "A join on a field by which a table is bucketed takes that field for its row, and fails",
+            is =
+                    "A join on a field by which a table is bucketed takes that field for its row, and fails. Threads share a buffer for the buckets of decimals, so a join on those loses rows",
             cure = "Such a table's rows are dealt out as any other's",
-            test = "`AttachedCatalogsTest`")
+            test = "`AttachedCatalogsTest`, `IcebergFiltersTest`")
     @Mend("plugin/iceberg/IcebergMetadata.getTablePartitioning")
     public static Object buckets(MethodHandle original, Object metadata, Object session, Object table)
             throws Throwable {
         return ((Optional<?>) original.invoke(metadata, session, table))
                 .map(IcebergTablePartitioning.class::cast)
-                .filter(buckets -> buckets.partitioningColumns().stream().allMatch(IcebergColumnHandle::isBaseColumn));
+                .filter(buckets -> buckets.partitioningColumns().stream()
+                        .allMatch(column -> column.isBaseColumn() && !(column.getType() instanceof DecimalType)));
     }
 }

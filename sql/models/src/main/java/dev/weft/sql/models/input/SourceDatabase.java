@@ -75,7 +75,7 @@ final class SourceDatabase implements SourceEngine {
         boolean splitsById = model.options().holdout().isPresent()
                 && model.options().encoding().id().isPresent();
         boolean typesCount = splitsById || model.definition().transform().isPresent();
-        return typesCount || last.source().predatesFormat4()
+        return typesCount || !last.source().isOfThisRelease()
                 ? new TypeChanges(queries, requireNonNull(expressions), last, model.encoding(store), today)
                         .find(typesCount)
                 : Optional.empty();

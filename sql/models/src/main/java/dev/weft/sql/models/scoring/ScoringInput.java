@@ -1,6 +1,7 @@
 package dev.weft.sql.models.scoring;
 
 import com.google.common.collect.Streams;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.sql.models.input.SourceStatements;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.query.RowExpressions;
@@ -36,7 +37,7 @@ import java.util.stream.IntStream;
  * @param conversion the select list that gives the columns that are read the types that training had; empty if none is needed
  * @param converted the names of that list's columns
  * @param startMillis of the statement
- * @param beforeFormat4 whether the version was trained while its {@code TRANSFORM} {@linkplain RowExpressions#asBeforeFormat4 treated times otherwise}
+ * @param format of the release that trained the version, {@linkplain RowExpressions#inFormat as which} its {@code TRANSFORM} is computed
  */
 public record ScoringInput(
         InputColumns read,
@@ -44,7 +45,7 @@ public record ScoringInput(
         String conversion,
         List<String> converted,
         long startMillis,
-        boolean beforeFormat4,
+        int format,
         AuthorsSettings authors) {
     /**
      * @param names of the model's columns that the function needs
@@ -73,14 +74,14 @@ public record ScoringInput(
         }
         Map<String, Type> trainedTypes = new TreeMap<>(ColumnSpelling.ORDER);
         TrainingRecipe training = recipe.get();
-        boolean beforeFormat4 = training.source().predatesFormat4();
+        int format = training.source().format();
         engine.columnsOf(training).forEach(column -> trainedTypes.put(column.getName(), column.getType()));
         List<InputConversion> conversions = all.stream()
                 .map(column ->
                         new InputConversion(column, trainedTypes.getOrDefault(column.getName(), column.getType())))
                 .toList();
         try {
-            return transformed(conversions, model, names, engine.expressions(), start, beforeFormat4, authors);
+            return transformed(conversions, model, names, engine.expressions(), start, format, authors);
         } catch (TrinoException e) {
             throw new TrinoException(
                     e::getErrorCode,
@@ -112,12 +113,18 @@ public record ScoringInput(
                 .toList();
         List<Type> types = conversions.stream().map(InputConversion::trained).toList();
         if (types.equals(read.types())) {
-            return new ScoringInput(read, read, "", List.of(), start.toEpochMilli(), false, authors);
+            return new ScoringInput(read, read, "", List.of(), start.toEpochMilli(), DataFormat.CURRENT, authors);
         }
         var derived = new InputColumns(
                 read.names(), types, IntStream.range(0, types.size()).boxed().toList());
         return new ScoringInput(
-                read, derived, selectList(conversions), read.names(), start.toEpochMilli(), false, authors);
+                read,
+                derived,
+                selectList(conversions),
+                read.names(),
+                start.toEpochMilli(),
+                DataFormat.CURRENT,
+                authors);
     }
 
     private static String selectList(List<InputConversion> read) {
@@ -144,9 +151,10 @@ public record ScoringInput(
             List<String> names,
             RowExpressions expressions,
             Instant start,
-            boolean beforeFormat4,
+            int format,
             Function<List<String>, AuthorsSettings> authors) {
-        RowExpressions.Projection projection = asTrained(expressions, beforeFormat4)
+        RowExpressions.Projection projection = expressions
+                .inFormat(format)
                 .compile(
                         model.definition().transform().orElseThrow(),
                         names,
@@ -172,7 +180,7 @@ public record ScoringInput(
                 selectList(read),
                 namesRead,
                 start.toEpochMilli(),
-                beforeFormat4,
+                format,
                 authors.apply(namesRead));
     }
 
@@ -189,17 +197,14 @@ public record ScoringInput(
         if (model.definition().transform().isEmpty()) {
             return first.function()::apply;
         }
-        var transformed = asTrained(expressions, beforeFormat4)
+        var transformed = expressions
+                .inFormat(format)
                 .compile(
                         model.definition().transform().get(),
                         derived.names(),
                         columns(converted, first.types()),
                         settings);
         return page -> transformed.function().apply(first.function().apply(page));
-    }
-
-    private static RowExpressions asTrained(RowExpressions expressions, boolean beforeFormat4) {
-        return beforeFormat4 ? expressions.asBeforeFormat4() : expressions;
     }
 
     private static List<ColumnMetadata> columns(List<String> names, List<Type> types) {

@@ -16,20 +16,20 @@ public interface RowExpressions {
      */
     Projection compile(String selectList, List<String> wanted, List<ColumnMetadata> input, QuerySettings settings);
 
-    /** Computes as releases before format 4 did, whose casts to short texts neither cut a time nor trimmed a {@code CHAR}, and whose {@code date_diff} saw only milliseconds. */
-    RowExpressions asBeforeFormat4();
+    /** Computes as a release of that {@code DataFormat} did, without the later mends of the engine's functions. */
+    RowExpressions inFormat(int format);
 
     /**
      * @param types of the wanted columns
      * @param columnsRead the positions in the input of the columns that they use, in ascending order
      * @param untouched those of the wanted columns that are just the input's columns of the same names
-     * @param withChangedCasts those of the wanted columns that have a cast whose result format 4 has changed
+     * @param withChangedTexts those of the wanted columns whose texts today's release computes otherwise
      * @param function from a page of all of the input's columns to one of the wanted columns, for one thread
      */
     record Projection(
             List<Type> types,
             List<Integer> columnsRead,
             List<String> untouched,
-            List<String> withChangedCasts,
+            List<String> withChangedTexts,
             UnaryOperator<Page> function) {}
 }

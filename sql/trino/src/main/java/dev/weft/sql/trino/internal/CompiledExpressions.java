@@ -7,8 +7,10 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.inject.Injector;
+import dev.weft.cluster.base.DataFormat;
 import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.sql.trino.mend.EarlierRelease;
 import dev.weft.sql.trino.mend.TextMends;
 import dev.weft.training.encoding.ColumnSpelling;
 import io.airlift.slice.Slices;
@@ -79,15 +81,15 @@ public final class CompiledExpressions implements RowExpressions {
     private final PageFunctionCompiler compiler;
     private final SessionPropertyManager properties;
     private final Injector trino;
-    private final boolean beforeFormat4;
+    private final int format;
 
     public CompiledExpressions(Injector trino) {
-        this(trino, false);
+        this(trino, DataFormat.CURRENT);
     }
 
-    private CompiledExpressions(Injector trino, boolean beforeFormat4) {
+    private CompiledExpressions(Injector trino, int format) {
         this.trino = trino;
-        this.beforeFormat4 = beforeFormat4;
+        this.format = format;
         parser = trino.getInstance(SqlParser.class);
         planner = trino.getInstance(PlannerContext.class);
         compiler = trino.getInstance(PageFunctionCompiler.class);
@@ -95,8 +97,8 @@ public final class CompiledExpressions implements RowExpressions {
     }
 
     @Override
-    public RowExpressions asBeforeFormat4() {
-        return new CompiledExpressions(trino, true);
+    public RowExpressions inFormat(int other) {
+        return new CompiledExpressions(trino, other);
     }
 
     @Override
@@ -122,7 +124,8 @@ public final class CompiledExpressions implements RowExpressions {
                     NOT_SUPPORTED, "A star may stand only for the query's columns; name each field of a row");
         }
         List<Expression> expressions = wanted.stream()
-                .map(name -> translate(find(name, items), scope, symbols, allocator, session))
+                .map(name -> EarlierRelease.computing(
+                        format, () -> translate(find(name, items), scope, symbols, allocator, session)))
                 .toList();
 
         Map<Symbol, Integer> layout = Maps.toMap(symbols, symbols::indexOf);
@@ -146,12 +149,10 @@ public final class CompiledExpressions implements RowExpressions {
                         .mapToObj(wanted::get)
                         .toList(),
                 IntStream.range(0, wanted.size())
-                        .filter(column -> hasChangedCast(expressions.get(column)))
+                        .filter(column -> hasChangedText(expressions.get(column)))
                         .mapToObj(wanted::get)
                         .toList(),
-                page -> beforeFormat4
-                        ? TextMends.unmended(() -> project(compiled.get(), session, page))
-                        : project(compiled.get(), session, page));
+                page -> EarlierRelease.computing(format, () -> project(compiled.get(), session, page)));
     }
 
     private List<SelectItem> parse(String selectList) {
@@ -224,7 +225,7 @@ public final class CompiledExpressions implements RowExpressions {
                         allocator)
                 .rewrite(written);
         return LambdaCaptureDesugaringRewriter.rewrite(
-                beforeFormat4 ? withDiffsOfMilliseconds(translated) : translated, allocator);
+                format < 4 ? withDiffsOfMilliseconds(translated) : translated, allocator);
     }
 
     private Expression withDiffsOfMilliseconds(Expression expression) {
@@ -253,8 +254,8 @@ public final class CompiledExpressions implements RowExpressions {
                 : value;
     }
 
-    private static boolean hasChangedCast(Expression expression) {
-        return IrUtils.preOrder(expression).anyMatch(TextMends::isChangedCast);
+    private boolean hasChangedText(Expression expression) {
+        return IrUtils.preOrder(expression).anyMatch(part -> TextMends.hasChangedSince(format, part));
     }
 
     private static TrinoException notOfOneRow(String what) {

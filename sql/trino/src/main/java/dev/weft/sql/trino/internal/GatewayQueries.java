@@ -173,9 +173,9 @@ public final class GatewayQueries implements InternalQueries {
     }
 
     @Override
-    public List<Integer> withChangedCasts(InternalQuery query) {
+    public List<Integer> withChangedTexts(InternalQuery query, int format) {
         List<Set<String>> plain = formulas(query);
-        List<Set<String>> marked = formulas(query, TextMends::isChangedCast);
+        List<Set<String>> marked = formulas(query, part -> TextMends.hasChangedSince(format, part));
         return IntStream.range(0, plain.size())
                 .filter(column -> !plain.get(column).equals(marked.get(column)))
                 .boxed()

@@ -24,6 +24,7 @@ import io.trino.spi.type.Type;
 import io.trino.sql.ir.ComparisonOperator;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
+import io.trino.sql.planner.DeterminismEvaluator;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -33,7 +34,8 @@ import java.util.Optional;
 /**
  * Mends the rules that turn a comparison of a time's year, day or other period into a range of the time itself. Near
  * the ends of a type the range does not fit in it, and they fail or wrap round. So they get only constants that are
- * far from the ends of every type. One that has yet to be computed comes again when it has been. Also mends the
+ * far from the ends of every type. One that has yet to be computed comes again when it has been. A time that is drawn
+ * by chance stays as written too, since a range would draw it twice. Also mends the
  * arithmetic of timestamps and intervals at those ends, and functions that make timestamps.
  */
 public final class CalendarMends {
@@ -53,7 +55,9 @@ public final class CalendarMends {
     public static Object keepFarYear(
             MethodHandle original, Object visitor, ComparisonOperator operator, Expression left, Expression right)
             throws Throwable {
-        return right instanceof Constant(var _, Long year) && isWithin(year, YEARS_MAX)
+        return right instanceof Constant(var _, Long year)
+                        && isWithin(year, YEARS_MAX)
+                        && DeterminismEvaluator.isDeterministic(left)
                 ? original.invoke(visitor, operator, left, right)
                 : Optional.empty();
     }
@@ -63,7 +67,9 @@ public final class CalendarMends {
     public static Object keepFarPeriod(
             MethodHandle original, Object visitor, ComparisonOperator operator, Expression left, Expression right)
             throws Throwable {
-        return right instanceof Constant(Type type, Object value) && !isNearAnEnd(type, value)
+        return right instanceof Constant(Type type, Object value)
+                        && !isNearAnEnd(type, value)
+                        && DeterminismEvaluator.isDeterministic(left)
                 ? original.invoke(visitor, operator, left, right)
                 : Optional.empty();
     }
@@ -131,6 +137,18 @@ public final class CalendarMends {
                 .subtract(BigDecimal.valueOf(right, 3))
                 .setScale(0, RoundingMode.HALF_UP)
                 .longValueExact();
+    }
+
+    @Fault(
+            is = "A difference of timestamps that lacks less than a microsecond of half a millisecond is rounded up",
+            cure = "It is rounded down",
+            test = "far-times")
+    @Mend(value = "operator/scalar/timestamp/TimestampOperators$TimestampMinusTimestamp.subtract", since = 5)
+    public static long subtractPrecise(MethodHandle original, LongTimestamp left, LongTimestamp right)
+            throws Throwable {
+        boolean borrows = left.getPicosOfMicro() < right.getPicosOfMicro() && left.getEpochMicros() > Long.MIN_VALUE;
+        LongTimestamp later = borrows ? new LongTimestamp(left.getEpochMicros() - 1, 0) : left;
+        return (long) original.invokeExact(later, right);
     }
 
     /** An interval that is scaled beyond its type would become the longest one. */
@@ -201,6 +219,7 @@ public final class CalendarMends {
     @Fault.SameAs("CalendarMends.fromUnixTime")
     @Mend("operator/scalar/DateTimeFunctions.fromUnixTime")
     public static long fromUnixTime(MethodHandle original, double seconds, long hours, long minutes) throws Throwable {
+        OverflowMends.check((hours == (int) hours && minutes == (int) minutes) || EarlierRelease.predates(5), "offset");
         return (long) original.invokeExact(notNaN(seconds), hours, minutes);
     }
 

@@ -51,6 +51,7 @@ import io.trino.sql.ir.MatchClause;
 import io.trino.sql.ir.NodeRef;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.ir.WhenClause;
+import io.trino.sql.planner.DeterminismEvaluator;
 import io.trino.sql.planner.ExpressionSymbolInliner;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolsExtractor;
@@ -63,6 +64,7 @@ import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -316,7 +318,7 @@ public final class ExpressionMends {
         return orders(comparison) ? Optional.empty() : original.invoke(translator, parts, type, negated, comparison);
     }
 
-    /** The constant is rounded to the column's type, which fails for one that is not finite. And two cases of {@code IDENTICAL} are swapped. */
+    /** The constant is rounded to the column's type, which fails for one that is not finite. Two cases of {@code IDENTICAL} are swapped, and a draw is repeated. */
     @Fault(
             is =
                     "A column that is compared with a constant of a wider type loses rows, if that is NaN or infinite, or in `IS DISTINCT FROM`",
@@ -337,7 +339,7 @@ public final class ExpressionMends {
             when constant.getType() instanceof RealType -> Float.isFinite(Float.intBitsToFloat(bits.intValue()));
             case null, default -> true;
         };
-        return finite && operator != ComparisonOperator.IDENTICAL
+        return finite && operator != ComparisonOperator.IDENTICAL && DeterminismEvaluator.isDeterministic(column)
                 ? original.invoke(translator, type, column, constant, operator)
                 : Optional.empty();
     }
@@ -542,16 +544,27 @@ public final class ExpressionMends {
                 new In(value, constants));
     }
 
-    /** The body of a branch's lambda, whose parameters are what it captures and then the operand. */
+    /** The body of a branch's lambda, whose parameters are what it captures and then the operand. A captured draw is made once. */
     private static Expression testOf(MatchClause clause, Symbol operand) {
         List<Symbol> parameters = clause.lambda().arguments();
         Map<Symbol, Expression> arguments = new HashMap<>(Map.of(parameters.getLast(), operand.toSymbolReference()));
+        Map<Symbol, Expression> draws = new LinkedHashMap<>();
         for (int index = 0; index < parameters.size() - 1; index++) {
-            arguments.put(parameters.get(index), clause.bind().values().get(index));
+            Expression value = clause.bind().values().get(index);
+            if (!DeterminismEvaluator.isDeterministic(value)) {
+                Symbol name = new Symbol(value.type(), "$draw" + OPERANDS.incrementAndGet());
+                draws.put(name, value);
+                value = name.toSymbolReference();
+            }
+            arguments.put(parameters.get(index), value);
         }
-        return ExpressionSymbolInliner.inlineSymbols(
+        Expression test = ExpressionSymbolInliner.inlineSymbols(
                 symbol -> arguments.getOrDefault(symbol, symbol.toSymbolReference()),
                 clause.lambda().body());
+        for (Map.Entry<Symbol, Expression> draw : draws.entrySet()) {
+            test = new Let(draw.getKey(), draw.getValue(), test);
+        }
+        return test;
     }
 
     /** When a plan is copied, the uses of a name that a {@code Let} binds are renamed, and the name itself is not. */

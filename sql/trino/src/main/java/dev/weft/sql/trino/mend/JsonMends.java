@@ -18,6 +18,7 @@ import io.trino.spi.block.SqlRow;
 import io.trino.spi.type.Decimals;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
+import io.trino.spi.variant.Variant;
 import io.trino.util.JsonCastException;
 import io.trino.util.JsonUtil.BlockBuilderAppender;
 import io.trino.util.JsonUtil.JsonGeneratorWriter;
@@ -30,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Values of JSON are compared by their texts, so all that makes one must sort its keys and spell its numbers alike. And nothing may round them. */
 public final class JsonMends {
@@ -217,5 +219,34 @@ public final class JsonMends {
             }
         };
         return original.invoke(atDecimal, token, keys);
+    }
+
+    @Fault(
+            is = "`json_array_contains` of NaN is false for what is no array",
+            cure = "It is NULL, as for other numbers",
+            test = "json")
+    @Mend(value = "operator/scalar/JsonFunctions.jsonArrayContains", since = 5)
+    public static @Nullable Boolean containsNumber(MethodHandle original, Slice json, double number) throws Throwable {
+        if (Double.isFinite(number)) {
+            return (Boolean) original.invokeExact(json, number);
+        }
+        return (Boolean) original.invokeExact(json, 0.0) == null ? null : Boolean.FALSE;
+    }
+
+    @Fault(
+            is = "A variant's null is cast to an empty map, and fails as a row",
+            cure = "It is NULL, as for an array",
+            test = "json")
+    @Mend(value = "operator/scalar/VariantToMapCast.toMap", since = 5)
+    public static @Nullable Object variantAsMap(
+            MethodHandle original, Object type, Object appender, Object session, Variant variant) throws Throwable {
+        return variant.isNull() ? null : original.invoke(type, appender, session, variant);
+    }
+
+    @Fault.SameAs("JsonMends.variantAsMap")
+    @Mend(value = "operator/scalar/VariantToRowCast.toRow", since = 5)
+    public static @Nullable Object variantAsRow(
+            MethodHandle original, Object type, Object appender, Object session, Variant variant) throws Throwable {
+        return variantAsMap(original, type, appender, session, variant);
     }
 }

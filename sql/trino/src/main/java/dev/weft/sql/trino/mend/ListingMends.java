@@ -131,4 +131,18 @@ public final class ListingMends {
                 && (known.getErrorCode().getType() == ErrorType.USER_ERROR
                         || known.getErrorCode().equals(UNSUPPORTED_TABLE_TYPE.toErrorCode()));
     }
+
+    /** Trino lists the whole schema when it does not find the table. */
+    @Fault(
+            is = "A listing of several names has a table once more for each name that is missing",
+            cure = "A name lists only its own table",
+            test = "unusual")
+    @Mend("metadata/MetadataManager.listTables")
+    public static List<?> onlyNamed(
+            MethodHandle original, Object metadata, Session session, QualifiedTablePrefix prefix) throws Throwable {
+        return ((List<?>) original.invoke(metadata, session, prefix))
+                .stream()
+                        .filter(table -> prefix.getTableName().isEmpty() || prefix.matches((QualifiedObjectName) table))
+                        .toList();
+    }
 }

@@ -1,12 +1,15 @@
 package dev.weft.sql.trino.mend;
 
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 
 import dev.weft.sql.spi.Mend;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.classfile.Annotation;
+import java.lang.classfile.AnnotationElement;
 import java.lang.classfile.AnnotationValue;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassBuilder;
@@ -40,6 +43,7 @@ import java.util.stream.IntStream;
 public final class MendingAgent implements ClassFileTransformer {
     /** The classes that hold mends. They are read as files, since to load them would load Trino's before their time. */
     private static final List<String> MENDING_CLASSES = List.of(
+            "AggregateMends",
             "ArgumentMends",
             "CacheMends",
             "CalendarMends",
@@ -50,6 +54,8 @@ public final class MendingAgent implements ClassFileTransformer {
             "CovarianceMends",
             "CreationMends",
             "DecimalMends",
+            "DecoderMends",
+            "DrawMends",
             "EqualityMends",
             "ExpressionMends",
             "FrameBounds",
@@ -63,9 +69,13 @@ public final class MendingAgent implements ClassFileTransformer {
             "MethodCallMends",
             "MomentMends",
             "NamedQueryMends",
+            "NumberMends",
+            "OperatorMends",
+            "OverflowMends",
             "ParquetMends",
             "PlanMends",
             "ProtocolMends",
+            "RewriteMends",
             "ScalarCallMends",
             "SharingMends",
             "StageMends",
@@ -75,7 +85,8 @@ public final class MendingAgent implements ClassFileTransformer {
             "ValuesMends",
             "VarianceMends",
             "ViewMends",
-            "WindowSums");
+            "WindowSums",
+            "ZoneMends");
 
     /** The packages that only the loader for attached catalogs has. It also has the classes that hold their mends. */
     private static final List<String> LAKE_PACKAGES =
@@ -87,6 +98,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "DefaultMends",
             "ExpiryMends",
             "FieldMends",
+            "HistoryMends",
             "IcebergMends",
             "LineageMends",
             "NamingMends",
@@ -98,15 +110,19 @@ public final class MendingAgent implements ClassFileTransformer {
             "TruncationMends");
 
     private static final String MEND = "Ldev/weft/sql/spi/Mend;";
+    private static final ClassDesc EARLIER_RELEASE = ClassDesc.of(EarlierRelease.class.getName());
 
     private final Map<String, List<Replacement>> ofEngine = byClass(replacements());
 
     /** Read on first use, so that a node without attached catalogs opens none of their jars. */
     private volatile Map<String, List<Replacement>> ofLake;
 
-    /** @param type of our method, whose first parameter is the handle on Trino's */
+    /**
+     * @param type of our method, whose first parameter is the handle on Trino's
+     * @param since see {@link Mend#since}
+     */
     public record Replacement(
-            String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type) {
+            String trinosClass, String trinosMethod, ClassDesc owner, String name, MethodTypeDesc type, int since) {
         public boolean replaces(MethodModel method) {
             if (!method.methodName().equalsString(trinosMethod)
                     || method.flags().has(AccessFlag.BRIDGE)) {
@@ -170,14 +186,17 @@ public final class MendingAgent implements ClassFileTransformer {
     public static List<Replacement> replacementsIn(ClassModel owner) {
         List<Replacement> all = new ArrayList<>();
         for (MethodModel method : owner.methods()) {
-            targetOf(method)
+            Map<String, AnnotationValue> mend = mendOn(method);
+            Optional.ofNullable((AnnotationValue.OfString) mend.get("value"))
+                    .map(AnnotationValue.OfString::stringValue)
                     .map(target -> target.startsWith("/") ? target.substring(1) : "io/trino/" + target)
                     .ifPresent(target -> all.add(new Replacement(
                             target.substring(0, target.indexOf('.')),
                             target.substring(target.indexOf('.') + 1),
                             owner.thisClass().asSymbol(),
                             method.methodName().stringValue(),
-                            method.methodTypeSymbol())));
+                            method.methodTypeSymbol(),
+                            mend.get("since") instanceof AnnotationValue.OfInt since ? since.intValue() : 0)));
         }
         return all;
     }
@@ -230,18 +249,30 @@ public final class MendingAgent implements ClassFileTransformer {
 
     private static void call(
             CodeBuilder code, MethodModel method, DirectMethodHandleDesc original, Replacement replacement) {
-        code.ldc(original);
+        ClassDesc result = method.methodTypeSymbol().returnType();
+        if (replacement.since() > 0) {
+            code.loadConstant(replacement.since())
+                    .invokestatic(EARLIER_RELEASE, "predates", MethodTypeDesc.of(CD_boolean, CD_int))
+                    .ifThen(earlier -> {
+                        loadArguments(earlier.ldc(original), method);
+                        earlier.invokevirtual(CD_MethodHandle, "invokeExact", original.invocationType())
+                                .return_(TypeKind.from(result));
+                    });
+        }
+        loadArguments(code.ldc(original), method);
+        code.invokestatic(replacement.owner(), replacement.name(), replacement.type());
+        if (!result.equals(replacement.type().returnType())) {
+            code.checkcast(result);
+        }
+        code.return_(TypeKind.from(result));
+    }
+
+    private static void loadArguments(CodeBuilder code, MethodModel method) {
         int slot = 0;
         for (ClassDesc parameter : parameters(method)) {
             code.loadLocal(TypeKind.from(parameter), slot);
             slot += TypeKind.from(parameter).slotSize();
         }
-        code.invokestatic(replacement.owner(), replacement.name(), replacement.type());
-        ClassDesc result = method.methodTypeSymbol().returnType();
-        if (!result.equals(replacement.type().returnType())) {
-            code.checkcast(result);
-        }
-        code.return_(TypeKind.from(result));
     }
 
     /** A method's parameters, after its receiver if it has one. */
@@ -254,13 +285,13 @@ public final class MendingAgent implements ClassFileTransformer {
                         .parameterList();
     }
 
-    private static Optional<String> targetOf(MethodModel method) {
+    /** The elements of a method's {@link Mend}, or none if it has none. */
+    private static Map<String, AnnotationValue> mendOn(MethodModel method) {
         return method.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
                 .flatMap(attribute -> attribute.annotations().stream())
                 .filter(annotation -> annotation.className().equalsString(MEND))
-                .map(Annotation::elements)
-                .map(elements -> ((AnnotationValue.OfString) elements.getFirst().value()).stringValue())
-                .findFirst();
+                .flatMap(annotation -> annotation.elements().stream())
+                .collect(Collectors.toMap(element -> element.name().stringValue(), AnnotationElement::value));
     }
 
     private static ClassModel read(ClassLoader loader, String name) {

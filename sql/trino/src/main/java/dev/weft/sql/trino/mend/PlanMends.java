@@ -66,7 +66,7 @@ public final class PlanMends {
 
     /**
      * An aggregation without keys gives a row even for no input, and below a join that row would find partners. One
-     * with keys merges twins, which the join's condition may tell apart.
+     * with keys merges twins, which the join's condition may tell apart, and has it drawn for whole groups.
      */
     @Fault(
             is =
@@ -87,6 +87,7 @@ public final class PlanMends {
         return pushed.filter(node -> {
             List<Symbol> keys = ((AggregationNode) node).getGroupingKeys();
             return !keys.isEmpty()
+                    && !DrawMends.hasDraws(join)
                     && keys.stream().noneMatch(key -> Equality.hasTwins(key.type()) && tested.contains(key));
         });
     }
@@ -445,14 +446,15 @@ public final class PlanMends {
                 : EqualityMends.unlessTwinsMerge((Optional<?>) original.invoke(visitor, aggregation, context));
     }
 
-    /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. */
+    /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. And a range of arrays or rows may end in one that holds a NULL or a NaN. */
     @Fault(
-            is = "A join of `CHAR` to `VARCHAR` loses rows",
+            is = "A join of `CHAR` to `VARCHAR`, or of arrays or rows that hold a NULL or a NaN, loses rows",
             cure = "The keys of such a join filter no scan",
             test = "joins")
     @Mend("sql/planner/iterative/rule/RemoveUnsupportedDynamicFilters$Rewriter.isSupportedDynamicFilterExpression")
     public static boolean canFilterByKeys(MethodHandle original, Object rewriter, Expression key) throws Throwable {
         return !(key instanceof Cast cast && cast.expression().type() instanceof CharType)
+                && !Equality.canBeUnknown(key.type())
                 && (boolean) original.invoke(rewriter, key);
     }
 

@@ -36,6 +36,7 @@ import io.trino.sql.tree.QueryColumn;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.RangeQuantifier;
 import io.trino.sql.tree.RowDataType;
+import io.trino.sql.tree.SampledRelation;
 import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.TableFunctionArgument;
 import io.trino.sql.tree.TableFunctionInvocation;
@@ -68,7 +69,7 @@ public final class SyntaxMends {
     /** @return whether the two are the same, or null if their children decide that */
     @Fault(
             is =
-                    "Two subqueries that differ only in `USING`, in `WHERE` for `HAVING`, in `RECURSIVE`, in `OVER (w)` for `OVER (PARTITION BY w)` or in a row pattern are taken for one. So are `0e0` and `-0e0`, types of rows or keys of JSON that differ in case, and methods of two columns that have one name",
+                    "Two subqueries that differ only in `USING`, in `WHERE` for `HAVING`, in `RECURSIVE`, in `OVER (w)` for `OVER (PARTITION BY w)` or in a row pattern are taken for one. So are two samples, `0e0` and `-0e0`, types of rows or keys of JSON that differ in case, and methods of two columns that have one name",
             cure = "These parts are compared too",
             test = "lookalikes")
     @Mend("sql/planner/ScopeAware.scopeAwareComparison")
@@ -76,6 +77,9 @@ public final class SyntaxMends {
         if (left instanceof Corresponding) {
             // Trino fails to compare these at all.
             return left.equals(right);
+        }
+        if (left instanceof SampledRelation) {
+            return left == right;
         }
         Analysis analysis = ANALYSIS.get(comparer);
         return Objects.equals(overlookedPartOf(left), overlookedPartOf(right))

@@ -1,0 +1,16 @@
+# A join's keys filtered its rows away if they held NULL or NaN
+
+- **Area:** sql
+- **Class:** WRONG
+- **State:** fixed
+- **Found by:** a reading of [Trino's later fixes](../upstream-fixes.md)
+- **Reproduction:** none
+- **Test:** the script `answers/joins`
+
+**How it showed.** `a.k = b.k AND a.x IS NOT DISTINCT FROM b.x` gave no row of 1,000 when all of `b.x` was NULL. `<` of arrays gave none when one held NaN.
+
+**Cause.** The keys of one side filter the other's scan. A key without values emptied all the filters, and a range could end in a value that nothing is less than.
+
+**Fix.** `IS NOT DISTINCT FROM`, arrays, maps and rows filter no scan.
+
+**Cost.** Such joins read all of their larger side.

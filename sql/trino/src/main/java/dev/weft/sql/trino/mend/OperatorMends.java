@@ -1,0 +1,98 @@
+package dev.weft.sql.trino.mend;
+
+import dev.weft.sql.spi.Fault;
+import dev.weft.sql.spi.Mend;
+import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.operator.PagesIndex;
+import io.trino.operator.join.nonspilling.JoinProbe;
+import io.trino.operator.window.FrameInfo;
+import io.trino.operator.window.RowsFraming;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.sql.planner.plan.FrameBoundType;
+import java.lang.invoke.MethodHandle;
+
+/** Mends the parts that run a plan: frames of windows, joins, and hashes of values. */
+public final class OperatorMends {
+    private static final PrivateField<PagesIndex> ROWS = PrivateField.of(RowsFraming.class, "pagesIndex");
+    private static final PrivateField<Integer> FIRST_ROW = PrivateField.of(RowsFraming.class, "partitionStart");
+
+    private OperatorMends() {}
+
+    @Fault(
+            is = "Whether a `ROWS` frame is empty goes by the first row's offsets",
+            cure = "It goes by the row's own",
+            test = "windows")
+    @Mend("operator/window/RowsFraming.emptyFrame")
+    public static boolean isEmptyFrame(MethodHandle original, Object framing, FrameInfo frame, int row, int lastRow) {
+        long start = offset(framing, frame.getStartType(), frame.getStartChannel(), row);
+        long end = offset(framing, frame.getEndType(), frame.getEndChannel(), row);
+        return start > end || start > lastRow - row || end < -row;
+    }
+
+    /** How far a bound lies after its row. */
+    private static long offset(Object framing, FrameBoundType bound, int channel, int row) {
+        return switch (bound) {
+            case UNBOUNDED_PRECEDING -> Long.MIN_VALUE;
+            case PRECEDING -> -distance(framing, channel, row);
+            case CURRENT_ROW -> 0;
+            case FOLLOWING -> distance(framing, channel, row);
+            case UNBOUNDED_FOLLOWING -> Long.MAX_VALUE;
+        };
+    }
+
+    private static long distance(Object framing, int channel, int row) {
+        PagesIndex rows = ROWS.get(framing);
+        int position = FIRST_ROW.get(framing) + row;
+        if (rows.isNull(channel, position) || rows.getLong(channel, position) < 0) {
+            throw new TrinoException(
+                    StandardErrorCode.INVALID_WINDOW_FRAME, "Window frame offset must not be null or negative");
+        }
+        return rows.getLong(channel, position);
+    }
+
+    /** The greatest integer stands for a last group that is not known yet, so no search may go beyond it. */
+    @Fault(
+            is = "After an offset beyond the integers, a `GROUPS` frame takes minutes, and fails or is wrong",
+            cure = "The offset ends at the greatest integer, which no group reaches",
+            test = "windows")
+    @Mend("operator/window/GroupsFraming.seek")
+    public static Object seekGroup(
+            MethodHandle original,
+            Object framing,
+            int group,
+            long offset,
+            int recentRow,
+            int recentGroup,
+            Object withinGroup,
+            Object atEdge)
+            throws Throwable {
+        long within = Math.min(offset, Integer.MAX_VALUE - group);
+        return original.invoke(framing, group, within, recentRow, recentGroup, withinGroup, atEdge);
+    }
+
+    /** The join would repeat for a whole page what it holds for the first row, although it may have sent that on already. */
+    @Fault(
+            is = "A join loses rows if a page has one key throughout, and its first row's partners fill a page",
+            cure = "Each row is joined by itself",
+            test = "joins")
+    @Mend("operator/join/nonspilling/JoinProbe.areProbeJoinChannelsRunLengthEncoded")
+    public static boolean joinsWholePage(MethodHandle original, JoinProbe probe) {
+        return false;
+    }
+
+    @Fault(
+            is = "An array that `repeat` has made hashes as its one element, so `IN` and a map do not find it",
+            cure = "It hashes as its equals do",
+            test = "lists")
+    @Mend(value = "spi/type/ArrayType.hashOperator", since = 5)
+    public static long hashArray(MethodHandle original, MethodHandle ofElement, Block array) throws Throwable {
+        int length = array.getPositionCount();
+        Block plain = array instanceof RunLengthEncodedBlock run
+                ? run.getValue().copyPositions(new int[length], 0, length)
+                : array;
+        return (long) original.invokeExact(ofElement, plain);
+    }
+}

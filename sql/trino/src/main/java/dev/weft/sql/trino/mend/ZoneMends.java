@@ -1,0 +1,107 @@
+package dev.weft.sql.trino.mend;
+
+import static io.trino.spi.type.DateTimeEncoding.unpackMillisUtc;
+import static io.trino.spi.type.DateTimeEncoding.unpackZoneKey;
+import static io.trino.spi.type.DateTimeEncoding.updateMillisUtc;
+import static io.trino.spi.type.Timestamps.MILLISECONDS_PER_DAY;
+import static io.trino.util.DateTimeZoneIndex.getDateTimeZone;
+
+import dev.weft.sql.spi.Fault;
+import dev.weft.sql.spi.Mend;
+import io.airlift.slice.Slice;
+import io.trino.operator.scalar.DateTimeFunctions;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.type.LongTimestampWithTimeZone;
+import io.trino.spi.type.TimeZoneKey;
+import java.lang.invoke.MethodHandle;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.concurrent.TimeUnit;
+import org.joda.time.DateTimeField;
+import org.joda.time.DateTimeZone;
+import org.joda.time.chrono.ISOChronology;
+
+/** Mends the offsets of time zones, and the days on which their clocks change. */
+public final class ZoneMends {
+    private ZoneMends() {}
+
+    /** Trino takes the zone's offset at midnight in Greenwich. */
+    @Fault(
+            is =
+                    "On a day when the clocks change, a date that is given a zone is an hour off, and may be the day before",
+            cure = "It is the zone's own midnight, as for a timestamp",
+            test = "zones")
+    @Mend(value = "operator/scalar/timestamptz/DateToTimestampWithTimeZoneCast.toEpochMillis", since = 5)
+    public static long midnight(MethodHandle original, ConnectorSession session, long day) {
+        return getDateTimeZone(session.getTimeZoneKey()).convertLocalToUTC(day * MILLISECONDS_PER_DAY, false);
+    }
+
+    @Fault(
+            is = "Before 1970, a moment of a day that had no midnight is cast to the next date",
+            cure = "It is the date that the clocks showed",
+            test = "zones")
+    @Mend(value = "operator/scalar/timestamptz/TimestampWithTimeZoneToDateCast.toDate", since = 5)
+    public static long day(MethodHandle original, long millis, TimeZoneKey zone) {
+        return Math.floorDiv(getDateTimeZone(zone).convertUTCToLocal(millis), MILLISECONDS_PER_DAY);
+    }
+
+    @Fault(
+            is =
+                    "`date_trunc` gives two beginnings to a day whose midnight comes twice, and half an hour to some hours",
+            cure = "Near a change of the clocks, the local time is truncated",
+            test = "zones")
+    @Mend(value = "operator/scalar/timestamptz/DateTrunc.truncate", since = 5)
+    public static long truncate(MethodHandle original, Slice unit, long packed) throws Throwable {
+        long start = unpackMillisUtc((long) original.invokeExact(unit, packed));
+        return updateMillisUtc(beginning(unit, unpackMillisUtc(packed), unpackZoneKey(packed), start), packed);
+    }
+
+    @Fault.SameAs("ZoneMends.truncate")
+    @Mend(value = "operator/scalar/timestamptz/DateTrunc.truncate", since = 5)
+    public static LongTimestampWithTimeZone truncate(MethodHandle original, Slice unit, LongTimestampWithTimeZone time)
+            throws Throwable {
+        long start = ((LongTimestampWithTimeZone) original.invokeExact(unit, time)).getEpochMillis();
+        TimeZoneKey zone = TimeZoneKey.getTimeZoneKey(time.getTimeZoneKey());
+        return LongTimestampWithTimeZone.fromEpochMillisAndFraction(
+                beginning(unit, time.getEpochMillis(), zone, start), 0, zone);
+    }
+
+    /** @param trinos the beginning as Trino has it, which is right unless the clocks change near it */
+    private static long beginning(Slice unit, long millis, TimeZoneKey key, long trinos) {
+        DateTimeZone zone = getDateTimeZone(key);
+        if (zone.getOffset(trinos - MILLISECONDS_PER_DAY) == zone.getOffset(trinos + MILLISECONDS_PER_DAY)) {
+            return trinos;
+        }
+        DateTimeField period = DateTimeFunctions.getTimestampField(ISOChronology.getInstanceUTC(), unit);
+        long local = period.roundFloor(zone.convertUTCToLocal(millis));
+        // An hour that comes twice is two hours, but a day begins at its first midnight.
+        ZoneOffset preferred = period.getDurationField().getUnitMillis() < MILLISECONDS_PER_DAY
+                ? ZoneOffset.ofTotalSeconds(zone.getOffset(millis) / 1000)
+                : null;
+        return ZonedDateTime.ofLocal(
+                        LocalDateTime.ofInstant(Instant.ofEpochMilli(local), ZoneOffset.UTC),
+                        key.getZoneId(),
+                        preferred)
+                .toInstant()
+                .toEpochMilli();
+    }
+
+    /** The sign is taken from the hours, which have none if they are zero. In the names under Etc it is reversed. */
+    @Fault(is = "The zone `GMT-00:30` lies east of Greenwich", cure = "It keeps its sign", test = "zones")
+    @Mend(value = "spi/type/TimeZoneKey.normalizeZoneId", since = 5)
+    public static String keepSign(MethodHandle original, String name) throws Throwable {
+        String zone = (String) original.invokeExact(name);
+        return zone.startsWith("+00:") && name.contains("-") != name.startsWith("Etc/GMT")
+                ? "-" + zone.substring(1)
+                : zone;
+    }
+
+    @Fault(is = "A time of day at an offset beyond 14 hours gets another offset", cure = "It fails", test = "zones")
+    @Mend(value = "operator/scalar/timetz/AtTimeZoneWithOffset.getZoneOffsetMinutes", since = 5)
+    public static int checkOffset(MethodHandle original, long millis) throws Throwable {
+        TimeZoneKey.getTimeZoneKeyForOffset(TimeUnit.MILLISECONDS.toMinutes(millis));
+        return (int) original.invokeExact(millis);
+    }
+}

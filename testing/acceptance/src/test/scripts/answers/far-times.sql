@@ -1,0 +1,43 @@
+-- A time that its type cannot hold fails, and does not become another.
+SELECT CAST('300000-01-01' AS timestamp(6));
+> ERROR: The timestamp is out of range
+SELECT CAST('-300000-01-01' AS timestamp(6));
+> ERROR: The timestamp is out of range
+SELECT CAST('584556019-01-01 00:00 UTC' AS timestamp with time zone);
+> ERROR: The timestamp is out of range
+SELECT TIMESTAMP '584556019-01-01 00:00:00.000 UTC';
+> ERROR: line 1:8: The timestamp is out of range
+SELECT date_add('month', 1, TIMESTAMP '294246-12-10 04:00:54.775999');
+> ERROR: The timestamp is out of range
+SELECT TIMESTAMP '294246-12-10 04:00:54.775999' + INTERVAL '1' MONTH;
+> ERROR: The timestamp is out of range
+SELECT CAST(TIMESTAMP '294247-01-10 04:00:54.775807' AS timestamp(3));
+> ERROR: The timestamp is out of range
+SELECT date_add('day', 4294967296, DATE '2000-01-01') < DATE '2001-01-01';
+> ERROR: The date is out of range
+SELECT year(DATE '5881580-07-11' + INTERVAL '1' DAY);
+> ERROR: The date is out of range
+SELECT year(DATE '5881580-07-11' + INTERVAL '1' MONTH);
+> ERROR: The date is out of range
+SELECT year(from_iso8601_date('11761191-01-21'));
+> ERROR: The date is out of range
+SELECT INTERVAL '1' MONTH * 1e10 > INTERVAL '1' MONTH;
+> ERROR: The interval is out of range
+SELECT INTERVAL '0' MONTH * infinity();
+> ERROR: The interval is out of range
+SELECT from_unixtime_nanos(DECIMAL '18446744073709551616000000000');
+> ERROR: The timestamp is out of range
+SELECT from_unixtime(0, 4611686018427387904, 0);
+> ERROR: The offset is out of range
+SELECT CAST(CAST(DATE '5000000-01-01' AS variant) AS timestamp(6));
+> ERROR: The timestamp is out of range
+SELECT human_readable_seconds(1e30);
+> ERROR: The number of seconds is out of range
+
+-- One that it can hold is exact.
+SELECT year(CAST('294246-12-31' AS timestamp(6))) AS last, year(CAST(' -290307-01-01' AS timestamp(9))) AS first,
+    year(CAST(TIMESTAMP '294247-01-10 04:00:54.775000' AS timestamp(3))) AS rounded,
+    to_milliseconds(TIMESTAMP '1970-01-01 00:00:00.000500000000' - TIMESTAMP '1970-01-01 00:00:00.000000000001') AS none,
+    to_milliseconds(TIMESTAMP '1970-01-01 00:00:00.000500000001' - TIMESTAMP '1970-01-01 00:00:00.000000000001') AS one;
+> last | first | rounded | none | one
+> 294246 | -290307 | 294247 | 0 | 1
