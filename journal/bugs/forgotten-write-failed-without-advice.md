@@ -11,4 +11,4 @@
 
 **Cause.** A busy gateway forgets a finished query after 10 s, and then answers 404. The commands took only a failure of the network for a lost connection.
 
-**Fix.** A statement that the gateway took up, and whose next reply the driver could not fetch, counts as lost. So each command gives its advice, or starts again if that is safe. The gateway still forgets, and other clients still get the 404.
+**Fix.** A statement that the gateway took up, and whose next reply the driver could not fetch, counts as lost. So each command gives its advice, or starts again if that is safe. The gateway [now keeps such a reply](late-repeat-of-a-writes-reply-got-404.md).

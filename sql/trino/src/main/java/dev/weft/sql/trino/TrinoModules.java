@@ -83,6 +83,7 @@ import dev.weft.sql.trino.web.ListeningClients;
 import dev.weft.sql.trino.web.NoClientsNotice;
 import dev.weft.sql.trino.web.Probes;
 import dev.weft.sql.trino.web.RefusedRequests;
+import dev.weft.sql.trino.web.RepeatedReplies;
 import dev.weft.sql.trino.web.RetryAdvice;
 import dev.weft.sql.trino.web.StartupGate;
 import dev.weft.sql.trino.web.WebResource;
@@ -332,6 +333,7 @@ final class TrinoModules {
         jaxrsBinder(binder).bind(Refusals.class);
         jaxrsBinder(binder).bind(CancelById.class);
         jaxrsBinder(binder).bind(LastReplies.class);
+        jaxrsBinder(binder).bind(RepeatedReplies.class);
         binder.bind(ListenerSettings.class).toInstance(listenerSettings);
         binder.install(new ShortcutModule());
         binder.bind(RestartYoungestQuery.class).in(Singleton.class);

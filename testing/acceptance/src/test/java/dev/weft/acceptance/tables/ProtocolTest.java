@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -120,11 +121,28 @@ final class ProtocolTest {
                 Await.PATIENCE,
                 ProtocolTest::readOneRow,
                 ProtocolTest::isLastButOneOfAnEndedQuery);
+        JsonNode beforeCreation = lastBefore("CREATE TABLE late (n integer)", reply -> !reply.has("nextUri"));
+        JsonNode beforeCount = lastBefore("INSERT INTO late VALUES 1, 2", reply -> reply.has("data"));
+        JsonNode beforeEnd = lastBefore("INSERT INTO late VALUES 3, 4, 5", reply -> !reply.has("nextUri"));
         Instant back = Instant.now().plusSeconds(20);
         for (int others = 0; others < 300 || Instant.now().isBefore(back); others++) {
             sql.run("SELECT count(*), random() FROM tpch.tiny.region");
         }
         assertThat(client.finish(unfinished).outcome().rows()).hasSize(1);
+
+        assertThat(client.next(beforeCreation).get("updateType").asText()).isEqualTo("CREATE TABLE");
+        assertThat(client.finish(beforeCount).rows()).isEqualTo("[[2]]");
+        assertThat(client.next(beforeEnd).get("updateCount").asLong()).isEqualTo(3);
+        assertThat(sql.longValue("SELECT count(*) FROM late")).isEqualTo(5);
+    }
+
+    /** Runs a write until it gets a certain reply, and returns the one before, as a client has it that lost the other. */
+    private static JsonNode lastBefore(String write, Predicate<JsonNode> isLost) {
+        JsonNode before = client.post(write);
+        for (JsonNode reply = client.next(before); !isLost.test(reply); reply = client.next(reply)) {
+            before = reply;
+        }
+        return before;
     }
 
     @Test

@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * been put into replies, but its client must ask once more to learn that, and a busy gateway keeps a finished query only for seconds.
  */
 public final class LastReplies implements ContainerRequestFilter, ContainerResponseFilter {
-    private static final Duration KEPT = Duration.ofMinutes(15);
+    static final Duration KEPT = Duration.ofMinutes(15);
     private static final int REPLY_BYTES = 1024;
     private static final int COLUMN_BYTES = 256;
 
@@ -115,19 +115,23 @@ public final class LastReplies implements ContainerRequestFilter, ContainerRespo
         return progress;
     }
 
-    private static boolean asksForRows(ContainerRequestContext request) {
+    static boolean asksForRows(ContainerRequestContext request) {
         return request.getMethod().equals("GET")
                 && request.getUriInfo().getPath().startsWith("v1/statement/executing/");
     }
 
-    private static QueryResults endAfter(QueryResults reply) {
-        StatementStats stats = StatementStats.builder()
-                .setState(QueryState.FINISHED.name())
+    /** Those of the stages are left out, since they can be large. */
+    static StatementStats figuresOf(QueryResults reply, String state) {
+        return StatementStats.builder()
+                .setState(state)
                 .setScheduled(true)
                 .setProgressPercentage(OptionalDouble.empty())
                 .setRunningPercentage(OptionalDouble.empty())
                 .setElapsedTimeMillis(reply.getStats().getElapsedTimeMillis())
                 .build();
+    }
+
+    private static QueryResults endAfter(QueryResults reply) {
         return new QueryResults(
                 reply.getId(),
                 reply.getInfoUri(),
@@ -135,7 +139,7 @@ public final class LastReplies implements ContainerRequestFilter, ContainerRespo
                 null,
                 reply.getColumns(),
                 null,
-                stats,
+                figuresOf(reply, QueryState.FINISHED.name()),
                 null,
                 reply.getWarnings(),
                 reply.getUpdateType(),
