@@ -25,6 +25,9 @@ The origin goes into the leaves of the formula and not into a set beside it, sin
 The first row needs no join. Each query gives its 4,096 lowest row hashes, and below the lower of the two ends, one sample must contain the other, with at least 32 different rows. That can overlook a change in fewer than about one row in a thousand.
 A move to a table with wholly other rows, such as next year's, cannot be told from a move to another meaning, and so falls in the last row.
 
+The query's text may also stay while a view beneath it changes. Running the old text today would compare the new view with itself, so if a view's columns have other digests than in the snapshot that was trained on, that snapshot is the old side.
+Attached tables keep no such snapshot, so a changed view over them is not noticed. Nor does `TRAIN` look: to it a changed view is changed data, which the holdout judges.
+
 ## A column that the input lacks
 
 A column that a refit had brought counted as NULL where an input lacked it, so that old clients went on scoring. [We had shown](definitions-by-version.md#refitting) that no rule can tell such a client from a misspelling, and drew the wrong conclusion, a warning. Python's client shows none, and the old client's answers are just as wrong once the model relies on the column.

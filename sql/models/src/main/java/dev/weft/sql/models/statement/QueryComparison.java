@@ -1,5 +1,8 @@
 package dev.weft.sql.models.statement;
 
+import com.google.common.collect.Sets;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -63,8 +66,16 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
             String sql,
             InternalQueries.Description description,
             Map<String, Column> columns) {
-        String typeOf(String name) {
-            return Objects.requireNonNull(columns.get(name)).type;
+        boolean derivesAs(Side other) {
+return Sets.intersection(columns.keySet(), other.columns.keySet()).stream().allMatch(name -> areAlike(column(name).origins, other.column(name).origins));
+}
+
+String typeOf(String name) {
+return column(name).type;
+}
+
+private Column column(String name) {
+            return Objects.requireNonNull(columns.get(name));
         }
     }
 
@@ -82,17 +93,23 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     /**
      * It takes a scan of each query, if any formula differs, and up to three if any origin does.
      *
-     * @param trainedOn stands in for the old query's tables, if that no longer runs on today's
+     * @param trainedOn stands in for the old query's tables, if that no longer runs on today's, or its views have come to mean something else
      * @param columns all that the model reads of the old query
      */
     Outcome between(ModelDefinition old, ModelDefinition next, FrozenQuery trainedOn, List<String> columns) {
-        if (old.source().equals(next.source())) {
-            return Outcome.ALIKE;
-        }
-        Side after = today(next.wholeSource());
-        Optional<Side> today = SourceFailures.unlessUnreadable(queries, () -> today(old.wholeSource()));
-        Optional<Side> before = today.or(() -> recorded(trainedOn.running(old.wholeSource())));
-        if (before.isEmpty()) {
+        boolean sameText = old.source().equals(next.source());
+if (sameText && !readsAView(queries.describe(SourceStatements.of(next.source(), time).at(snapshot)))) {
+return Outcome.ALIKE;
+}
+Side after = today(next.wholeSource());
+Supplier<Optional<Side>> then = Suppliers.memoize(() -> recorded(trainedOn.running(old.wholeSource())));
+Optional<Side> today = SourceFailures.unlessUnreadable(queries, () -> today(old.wholeSource()))
+.filter(now -> !readsAView(now.description) || then.get().map(now::derivesAs).orElse(true));
+if (sameText && today.isPresent()) {
+return Outcome.ALIKE;
+}
+Optional<Side> before = today.or(then);
+if (before.isEmpty()) {
             return new Outcome(List.of(), columns);
         }
         Optional<String> id = next.options().encoding().id().map(QueryComparison::lowered);
@@ -114,7 +131,11 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
         return ofFormulas(values, suspects, moved, today.isPresent()).and(ofOrigins(values, moved, today.isPresent()));
     }
 
-    /** A further branch of a union only adds digests. */
+    private static boolean readsAView(InternalQueries.Description description) {
+return description.uses().stream().anyMatch(use -> !use.views().isEmpty());
+}
+
+/** A further branch of a union only adds digests. */
     private static boolean areAlike(Set<String> ours, Set<String> theirs) {
         return ours.containsAll(theirs) || theirs.containsAll(ours);
     }
