@@ -323,23 +323,23 @@ final class VerdictsTest {
     }
 
     @ParameterizedTest
-@CsvSource(delimiter = '|', textBlock = """
+    @CsvSource(delimiter = '|', textBlock = """
         c.x FROM nights n JOIN lookalike c ON c.id = n.id | false
         -n.x AS x FROM nights n                           | false
         n.x FROM clean n WHERE id > 300                   | true
         n.x FROM nights n WHERE id > 300                  | true""")
-void aViewThatHasComeToTakeAColumnFromElsewhereIsAChange(String rest, boolean published) {
-train("holdout = 0.3", "id, x, y");
-sql.execute("CREATE OR REPLACE VIEW features AS TABLE nights");
-assertPublished("ALTER MODEL judged REFIT AS TABLE features", true);
-sql.execute("CREATE OR REPLACE VIEW features AS SELECT n.id, n.y, " + rest);
-Map<String, Object> outcome = row(sql, "ALTER MODEL judged REFIT");
-assertThat(outcome).containsEntry("published", published);
-assertThat(outcome.toString().contains("x: may be derived")).isEqualTo(!published);
-}
+    void aViewThatHasComeToTakeAColumnFromElsewhereIsAChange(String rest, boolean published) {
+        train("holdout = 0.3", "id, x, y");
+        sql.execute("CREATE OR REPLACE VIEW features AS TABLE nights");
+        assertPublished("ALTER MODEL judged REFIT AS TABLE features", true);
+        sql.execute("CREATE OR REPLACE VIEW features AS SELECT n.id, n.y, " + rest);
+        Map<String, Object> outcome = row(sql, "ALTER MODEL judged REFIT");
+        assertThat(outcome).containsEntry("published", published);
+        assertThat(outcome.toString().contains("x: may be derived")).isEqualTo(!published);
+    }
 
-@Test
-void aLabelFromElsewhereIsListed() {
+    @Test
+    void aLabelFromElsewhereIsListed() {
         train("holdout = 0.3", "id, x, y");
         String refit =
                 "ALTER MODEL judged REFIT AS SELECT n.id, n.x, %s.y FROM nights n JOIN clean c ON c.id = n.id / 9 + 1";

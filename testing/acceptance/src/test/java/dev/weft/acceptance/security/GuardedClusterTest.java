@@ -367,7 +367,7 @@ final class GuardedClusterTest {
         admin.execute("CREATE TABLE recruits AS SELECT * FROM (VALUES (1, 3, true), (2, 4, false)) t(x, z, y)");
         admin.run("ALTER MODEL veteran REFIT AS TABLE recruits");
 
-        assertThat(nils.longValue("SELECT model_version FROM TABLE(predict('veteran', TABLE(SELECT 1 AS x)))"))
+        assertThat(nils.longValue("SELECT model_version FROM TABLE(predict('veteran', TABLE(SELECT 1 AS x, 3 AS z)))"))
                 .isEqualTo(2);
         denied(
                 nils,

@@ -1,11 +1,10 @@
 package dev.weft.sql.models.statement;
 
-import com.google.common.collect.Sets;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.SourceFailures;
 import dev.weft.sql.models.input.SourceStatements;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,14 +67,15 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
             InternalQueries.Description description,
             Map<String, Column> columns) {
         boolean derivesAs(Side other) {
-return Sets.intersection(columns.keySet(), other.columns.keySet()).stream().allMatch(name -> areAlike(column(name).origins, other.column(name).origins));
-}
+            return Sets.intersection(columns.keySet(), other.columns.keySet()).stream()
+                    .allMatch(name -> areAlike(column(name).origins, other.column(name).origins));
+        }
 
-String typeOf(String name) {
-return column(name).type;
-}
+        String typeOf(String name) {
+            return column(name).type;
+        }
 
-private Column column(String name) {
+        private Column column(String name) {
             return Objects.requireNonNull(columns.get(name));
         }
     }
@@ -98,18 +99,21 @@ private Column column(String name) {
      */
     Outcome between(ModelDefinition old, ModelDefinition next, FrozenQuery trainedOn, List<String> columns) {
         boolean sameText = old.source().equals(next.source());
-if (sameText && !readsAView(queries.describe(SourceStatements.of(next.source(), time).at(snapshot)))) {
-return Outcome.ALIKE;
-}
-Side after = today(next.wholeSource());
-Supplier<Optional<Side>> then = Suppliers.memoize(() -> recorded(trainedOn.running(old.wholeSource())));
-Optional<Side> today = SourceFailures.unlessUnreadable(queries, () -> today(old.wholeSource()))
-.filter(now -> !readsAView(now.description) || then.get().map(now::derivesAs).orElse(true));
-if (sameText && today.isPresent()) {
-return Outcome.ALIKE;
-}
-Optional<Side> before = today.or(then);
-if (before.isEmpty()) {
+        if (sameText
+                && !readsAView(queries.describe(
+                        SourceStatements.of(next.source(), time).at(snapshot)))) {
+            return Outcome.ALIKE;
+        }
+        Side after = today(next.wholeSource());
+        Supplier<Optional<Side>> then = Suppliers.memoize(() -> recorded(trainedOn.running(old.wholeSource())));
+        Optional<Side> today = SourceFailures.unlessUnreadable(queries, () -> today(old.wholeSource()))
+                .filter(now -> !readsAView(now.description)
+                        || then.get().map(now::derivesAs).orElse(true));
+        if (sameText && today.isPresent()) {
+            return Outcome.ALIKE;
+        }
+        Optional<Side> before = today.or(then);
+        if (before.isEmpty()) {
             return new Outcome(List.of(), columns);
         }
         Optional<String> id = next.options().encoding().id().map(QueryComparison::lowered);
@@ -132,10 +136,10 @@ if (before.isEmpty()) {
     }
 
     private static boolean readsAView(InternalQueries.Description description) {
-return description.uses().stream().anyMatch(use -> !use.views().isEmpty());
-}
+        return description.uses().stream().anyMatch(use -> !use.views().isEmpty());
+    }
 
-/** A further branch of a union only adds digests. */
+    /** A further branch of a union only adds digests. */
     private static boolean areAlike(Set<String> ours, Set<String> theirs) {
         return ours.containsAll(theirs) || theirs.containsAll(ours);
     }
