@@ -1,6 +1,6 @@
 # Honest limits of models
 
-A reading of 45dc9e81 named four ways in which models can lose something or answer wrongly. Each was tried. One was a bug, and three are limits.
+A reading of 45dc9e81 named four ways in which models can lose something or answer wrongly. Three were tried on a cluster, and are limits. The fourth was a bug, which only a unit test has shown.
 
 ## Replacing a model drops its published version
 
@@ -13,7 +13,7 @@ Unlike a dropped table, a dropped model cannot be brought back but from a backup
 
 ## Without a holdout a bad night is published
 
-A night on flipped labels is published by a model without a holdout. Nothing shows that the night is bad: the labels are valid, their shares are as before, and the training loss falls as far as ever.
+A night on flipped labels is published by a model without a holdout: its accuracy on the sound rows went from 0.995 to 0.003. Nothing shows that the night is bad: the labels are valid, their shares are as before, and the training loss falls as far as ever.
 Only rows from before, with their labels, can tell, and keeping such rows is what a holdout is.
 
 Holding rows out by default would take them from training in silence, and without an `id` it cannot keep a row's copies on one side. What can be seen without such rows is checked without them: a failed job, weights that did not move, and many skipped rows.
@@ -21,7 +21,7 @@ The first table of [the manual's page](../docs/versions.md) names this case and 
 
 ## Without a tag, scoring reads an unjudged checkpoint
 
-While a job runs, `predict` without a version or a tag uses its latest checkpoint. That is the right answer for that version, and every row names it in `model_version`.
+While a job runs, `predict` without a version or a tag uses its latest checkpoint: we got version 650 while 500 was published. That is the right answer for that version, and every row names it in `model_version`.
 
 One rule covers all reads of a model: without a name, they see the latest. So `m.weights`, `m.history` and `evaluate` in one statement agree, and a person can watch a job learn. If scoring alone went to `published`, an `evaluate` after
 `TRAIN ... WITH (publish = false)` would measure the old version without a word, which is a wrong answer where today there is none. Once a result has been judged bad, scoring without a name is refused. Production names `published`.

@@ -72,4 +72,6 @@ each report as bytes, as objects, and merged. A holdout by ids doubles them all,
 A lane that gets no memory adds its rows to the node's total, under a lock, so it never waits for memory. A share of over 1 MB is announced by its size, and the gateway fetches it 4,096 elements at a time, from one node after another.
 Smaller shares come with the report as before, so a thousand nodes cost no further round trips. Profiles of a 128th of a budget are not counted, so a wide statement never holds up a narrow one.
 
+On two nodes with heaps of 512 MB, of four such statements at once one succeeded, and three were told after 6 s to try again. A source of 120 maps with 8,000 terms each was refused. No node ended.
+
 What remains: the terms of a page of bags are counted just after they are taken. The tallies of texts have their own bound, and are not counted here. A share whose gateway has died keeps its memory for an hour, during which wide statements may be refused.
