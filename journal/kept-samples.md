@@ -52,6 +52,17 @@ The search for repeated hashes was a query over the whole source, run again for 
 
 B201 and B202 hold: an announced stop in the midst of a sliced join costs no second scan, and a change of leader stops a job for 3 s and reads nothing. A holdout without an `id` reads 20 million rows 4.4 times, where it read them 11.2 times.
 
+One run each, of a plain table of 8 million rows with a slow expression, on four workers that shared seven very busy cores:
+
+| | The job took | |
+|---|--:|---|
+| Quiet, on nodes that had just fitted the model | 53 s | Its scan took 51 s |
+| A worker is killed after 37 s | 44 s | Eight of nine parts were kept, and the rest took 5.6 s |
+| Three workers are restarted in turn, with `weft away` | 90 s | Its scan took 71 s, and nothing was read twice. The job's time includes waiting for the last restart |
+
+The scan under restarts took 1.4 times the quiet one, with a quarter of the nodes away and each start on the same cores. But the second job shows that a warm scan takes under 44 s, and against that the ratio is 1.6 or more.
+We have not measured what the second writing costs a quiet scan that draws most of its source.
+
 ## What is left
 
 - Nothing ran on more than five nodes.
