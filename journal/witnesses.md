@@ -200,6 +200,15 @@ Every new quorum was a quorum before, so nothing that was safe became unsafe. An
 **The simulation** first stopped for good in 21 of 400 schedules. That was the model's fault: it allowed one call to each worker, so a wiped worker's old seat starved its new one. Its first runs with most gateways forgetting also forked at index 0, since the model's empty disks found a new cluster, which the product's do not.
 That kind of schedule now gives most gateways only copies that name a binding panel, and lets one worker lose its disk. The referee excuses a stop there only if no gateway has all that the witnesses saw, or logs have forked, and then demands that `weft recover` ends it.
 
+| Kind of schedule | Schedules | Resumes | Old disks | Lost, forked or misread | Needed `weft recover` |
+|---|--:|--:|--:|--:|--:|
+| A minority of the gateways forgets | 70,000 | 189,368 | 280,197 | 0 | 69 |
+| Most or all forget, under a binding panel | 70,000 | 1,000,434 | 553,117 | 0 | 23,221 |
+| One of five forgets, beside a sixth vote | 70,000 | 310,689 | 163,097 | 0 | 170 |
+| Racks, slow disks and recoveries | 20,000 | 47,055 | 76,435 | 0 | 13 |
+
+The last column leaves out the recoveries after all workers were lost. The jury's model ran only its usual 300 schedules of each kind. The cost in speed has not been measured.
+
 **A new stop.** The first 70,000 ordinary schedules lost nothing, but four stayed stopped (seeds 5486, 34676, 37963 and 39535). In each a resumed leader had made two branches, the holders of the false one had dropped it, and witnesses still named its end. All gateways together used to settle that.
 Now it looks just like gateways that have all forgotten a confirmed change, so the stop is right. The referee had excused a split only between gateways. It now excuses this one too, if a gateway still has all that was confirmed, and demands that a recovery ends it.
 
