@@ -48,6 +48,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |
 | [The provisional update](provisional-update.md) | Working on two batches at once, and what that costs in learning |
 | [Rows that count more than once](weights.md) | Weights in the loss and in fitting, and why a batch is not divided by its own |
+| [Layers that die on a weak signal](dead-units.md) | Why rectified units stop firing, how they come back, and when a constant is withheld |
 | [The default recipe](recipe.md), and [Muon on tiles](muon-on-tiles.md) | Rates that follow the width, averaged weights, and where each optimizer wins |
 | [Slow nodes](slow-nodes.md), then [shifting tiles](shifting-tiles.md) | How shares of the work follow the nodes' speeds |
 | [Nodes that leave and join a job](leaving-and-joining.md) | A job follows the judge, keeps its layout after a fault, and takes nodes in without a new attempt |

@@ -394,6 +394,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [The AUC ignored the rows' weights](auc-ignored-weights.md) |  | fixed |
 | WRONG | [The AUC took confident probabilities for ties](auc-rounded-confident-probabilities.md) | F6 | fixed |
 | WRONG | [A category that only held-out ids have was scored with random weights](categories-of-held-out-ids-kept-random-weights.md) |  | fixed |
+| WRONG | [The default recipe could kill a layer for good, and the constant was published](default-recipe-killed-a-layer.md) | D203 | fixed |
 | WRONG | [Uneven weights biased a model](heavy-rows-counted-for-one-batch.md) | D202 | fixed |
 | WRONG | [Rows of weight 0 set the label's scale](weightless-rows-set-the-scales.md) | D204 | fixed |
 | WRONG | [A model with class weights was published and stopped by a loss without them](class-weights-misled-publishing.md) |  | fixed |

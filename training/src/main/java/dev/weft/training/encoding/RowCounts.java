@@ -1,5 +1,6 @@
 package dev.weft.training.encoding;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -17,13 +18,15 @@ import java.util.TreeMap;
  * @param unknownLabels those of a class that the model lacks, or of a wild quantity
  * @param unknownValues by feature, the rows in which it tells the model nothing. Features without such rows are left out
  * @param drifted the features that are distributed unlike the fitted rows, the worst first. It is known only for a whole source
+ * @param constantLoss on the rows that a job trains on
  */
 public record RowCounts(
         long rows,
         long unlabelled,
         long unknownLabels,
         SortedMap<String, Long> unknownValues,
-        Optional<List<String>> drifted) {
+        Optional<List<String>> drifted,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<ConstantLoss> constantLoss) {
     public static final RowCounts NONE = new RowCounts(0, 0, 0, new TreeMap<>());
 
     /** What a column takes as JSON, beside its name. */
@@ -36,11 +39,15 @@ public record RowCounts(
     }
 
     public RowCounts(long rows, long unlabelled, long unknownLabels, SortedMap<String, Long> unknownValues) {
-        this(rows, unlabelled, unknownLabels, unknownValues, Optional.empty());
+        this(rows, unlabelled, unknownLabels, unknownValues, Optional.empty(), Optional.empty());
     }
 
     public RowCounts withDrifted(List<String> columns) {
-        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, Optional.of(columns));
+        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, Optional.of(columns), constantLoss);
+    }
+
+    public RowCounts withConstantLoss(Optional<ConstantLoss> loss) {
+        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, drifted, loss);
     }
 
     public RowCounts plus(RowCounts other) {
@@ -83,7 +90,7 @@ public record RowCounts(
                 kept.put(column.getKey(), column.getValue());
             }
         }
-        return new RowCounts(rows, unlabelled, unknownLabels, kept, drifted.map(_ -> named));
+        return new RowCounts(rows, unlabelled, unknownLabels, kept, drifted.map(_ -> named), constantLoss);
     }
 
     private List<Map.Entry<String, Long>> worstFirst() {

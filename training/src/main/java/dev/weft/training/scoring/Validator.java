@@ -55,6 +55,11 @@ public interface Validator {
     /** The loss on drawn rows of the one prediction that best suits them and the others together. */
     float lossOfSharedConstant(Model model, FileRef rows, FileRef others);
 
+    /** Whether a version predicts about the same for all of some rows of its source, although their labels plainly depend on an input. */
+    default boolean ignoresItsInputs(TrainingRecipe recipe, Version version, Lease lease) {
+        return false;
+    }
+
     /** The loss of a version on all held-out rows, which takes a scan of the whole source. */
     float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version);
 

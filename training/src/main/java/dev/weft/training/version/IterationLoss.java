@@ -27,10 +27,19 @@ public record IterationLoss(long iteration, float value, float seconds, Optional
     public static Optional<Double> smoothed(Optional<Double> before, List<IterationLoss> losses) {
         Optional<Double> average = before;
         for (IterationLoss loss : losses) {
-            double weight = Math.max(0.01, 10.0 / (loss.iteration + 9));
+            double weight = shareOfNewest(loss.iteration);
             average = Optional.of(
                     average.map(old -> old + weight * (loss.value - old)).orElse((double) loss.value));
         }
         return average;
+    }
+
+    /** The smoothed loss varies as a plain mean of so many iterations would. */
+    public static double iterationsSmoothedAt(long iteration) {
+        return 2 / shareOfNewest(iteration) - 1;
+    }
+
+    private static double shareOfNewest(long iteration) {
+        return Math.max(0.01, 10.0 / (iteration + 9));
     }
 }

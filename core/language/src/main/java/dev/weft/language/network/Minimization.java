@@ -131,6 +131,8 @@ public final class Minimization {
             String comment = tables == trained.getFirst() ? "\n-- " + heading + "\n" : "";
             added.define(tables, comment + "$W_gradient[$I:1...]$P AS (GRADIENT(%s, $W[$I-1]$X))", loss);
         }
+        Set<String> families = trained.stream().map(TrainedTables::family).collect(Collectors.toSet());
+        layers.replaceAll((_, layer) -> layer.withBiasAmong(families));
         OptimizerSteps steps = new OptimizerSteps(
                 options, added, layers.values().stream().filter(Layer::inner).count());
         steps.prepare(trained);

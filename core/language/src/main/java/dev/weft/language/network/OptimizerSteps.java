@@ -1,11 +1,12 @@
 package dev.weft.language.network;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * Writes the optimizer's way from the gradients to the next weights. Except for Muon's, the formulas are PyTorch's. They are part of
- * the arithmetic of stored models, so they must never change.
+ * Writes the optimizer's way from the gradients to the next weights. Except for Muon's and the revival of units, the formulas are
+ * PyTorch's. They are part of the arithmetic of stored models, so a change must raise the data format.
  *
  * <p>With the <em>provisional update</em>, after ACCO (Nabli and others, 2024), a step of the optimizer takes two batches, and each change
  * of the weights waits for one iteration in {@code w_pending}. The odd iteration's change is the step that its batch alone would cause.
@@ -22,6 +23,13 @@ import java.util.stream.Collectors;
  * @param innerLayers how many matrices have a layer before them and another after them
  */
 record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLayers) {
+    /** A momentum falls below this after about two hundred iterations without a gradient. */
+    private static final double SILENT_MOMENTUM = 1e-12;
+
+    private static final double HEARD_MOMENTUM = 1e-10;
+    private static final int REVIVAL_IN_RATES = 3;
+    private static final double REVIVED_BIAS = 0.1;
+
     /** Defines what the updates of all tables start from. */
     void prepare(List<TrainedTables> trained) {
         if (options.provisional()) {
@@ -69,6 +77,9 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
         for (int moment = 1; moment <= (orthogonalizes(tables) ? 1 : momentsOf(options)); moment++) {
             added.define(tables, "%s[0]$P AS (zeros_like($W[0]$X))", Minimization.moment(family, moment));
         }
+        if (tables.layer().bias().equals(Optional.of(family))) {
+            silence(tables);
+        }
         String gradient = gradientOfStep(tables);
         if (options.clipNorm() > 0) {
             added.define(tables, """
@@ -94,16 +105,15 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
                     FROM %1$s[$I-1]$X p JOIN %2$s[$I]$X g USING (r, c))""";
         String rate = options.rate(tables.layer(), added.iteration());
         String first = Minimization.moment(family, 1);
+        String start = tables.layer().bias().isPresent() ? revived(tables) + "[$I]" : "$W[$I-1]";
         if (orthogonalizes(tables)) {
             added.define(tables, recurrence, first, gradient, "0.9 * p.m + 0.1 * g.m");
             added.define(
                     tables, "$W_direction[$I:1...]$P AS (%s)", orthogonalized(first + "[$I]$X", gradient + "[$I]$X"));
-            added.define(
-                    tables,
-                    recurrence,
-                    family,
-                    family + "_direction",
-                    "p.m - %s * %s * g.m".formatted(rate, muonScale()));
+            added.define(tables, """
+                    $W[$I:1...]$P AS (
+                        SELECT r, c, p.m - %s * %s * g.m AS m
+                        FROM %s$X p JOIN $W_direction[$I]$X g USING (r, c))""", rate, muonScale(), start);
             return;
         }
         switch (options.optimizer()) {
@@ -125,10 +135,45 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
                         $W[$I:1...]$P AS (
                             SELECT r, c, %s - %s / (1 - pow(0.9, $I))
                                 * (u.m / (sqrt(v.m) / sqrt(1 - pow(0.999, $I)) + 1e-8)) AS m
-                            FROM $W[$I-1]$X p JOIN $W_moment1[$I]$X u USING (r, c)
-                                JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate);
+                            FROM %s$X p JOIN $W_moment1[$I]$X u USING (r, c)
+                                JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate, start);
             }
         }
+    }
+
+    /** Defines the tables as they are after their {@link #revival}, and returns that family. */
+    private String revived(TrainedTables tables) {
+        added.define(tables, "$W_revived[$I:1...]$P AS ($W[$I-1]$X%s)", revival(tables));
+        return "$W_revived";
+    }
+
+    /**
+     * A term that brings back the units of a hidden layer which no gradient reaches any more. Noise moves only the units that fire, so
+     * on a weak signal all would stop in the end. Such a unit's weights shrink and its bias nears a small positive number, so for
+     * every input its sum nears that number too. See journal/dead-units.md.
+     */
+    private String revival(TrainedTables tables) {
+        return tables.layer()
+                .bias()
+                .map(bias -> "\n    - least(0.5, %d * %s) * %s_silent[$I]$X * %s"
+                        .formatted(
+                                REVIVAL_IN_RATES,
+                                options.schedule().text(added.iteration()),
+                                bias,
+                                bias.equals(tables.family())
+                                        ? "($W[$I-1]$X - %s)".formatted(REVIVED_BIAS)
+                                        : "$W[$I-1]$X"))
+                .orElse("");
+    }
+
+    /**
+     * Defines which units of a bias's layer are silent. None is while the next layer has no gradient either, since the fault may lie
+     * there. It goes by the momenta of the iteration before, so no update waits for it.
+     */
+    private void silence(TrainedTables biases) {
+        added.define(biases, """
+                $W_silent[$I:1...]$P AS (
+                    step(%s - abs($W_moment1[$I-1]$X)) * step(total(abs($W_moment1[$I-1]%s)) - %s))""", SILENT_MOMENTUM, biases.indices().replaceFirst("]$", "+1]"), HEARD_MOMENTUM);
     }
 
     /** Muon leaves the other tables to Adam. */
@@ -197,10 +242,11 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
                 };
         added.define(
                 tables,
-                "$W_pending[$I:1...]$P AS (\n    -%s * %s\n        - %s * $W_pending[$I-1]$X)",
+                "$W_pending[$I:1...]$P AS (\n    -%s * %s\n        - %s * $W_pending[$I-1]$X%s)",
                 options.rate(tables.layer(), added.iteration()),
                 direction,
-                byTurn(0, keepsGradient() ? 1 : 0.5));
+                byTurn(0, keepsGradient() ? 1 : 0.5),
+                revival(tables));
     }
 
     /** Defines a moment that changes in even iterations only, and returns what it would be if it changed in this one. */

@@ -52,6 +52,33 @@ final class RecipeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void deadLayersComeBack(boolean muon, boolean provisional) {
+        Optimization plain = muon ? MUON : Optimization.of(Optimizer.ADAM, 0).withBaseWidth(6);
+        for (int dead = 1; dead <= 3; dead++) {
+            Run run = start(new Options(
+                    Task.REGRESSION,
+                    List.of(8, 8, 8),
+                    Activation.RELU,
+                    0,
+                    false,
+                    NetworkDesign.PLAIN,
+                    provisional ? plain.withProvisionalUpdate() : plain));
+            run.set(new Slot("biases", List.of(dead)), Run.table(1, 8, (_, _) -> -1000));
+            double[][] features = batch().features();
+            var batch = new Run.Batch(features, Run.table(ROWS, 1, (row, _) -> features[row][0]), null);
+            double least = Double.MAX_VALUE;
+            double ofConstant = run.step(batch);
+            for (int iteration = 2; iteration <= 1000; iteration++) {
+                double loss = run.step(batch);
+                ofConstant = iteration <= 40 ? Math.min(ofConstant, loss) : ofConstant;
+                least = Math.min(least, loss);
+            }
+            assertThat(least).as("layer %d", dead).isLessThan(ofConstant / 4);
+        }
+    }
+
     @Test
     void onlyAWideLastLayerStartsSmaller() {
         Run scaled = start(network(MUON));

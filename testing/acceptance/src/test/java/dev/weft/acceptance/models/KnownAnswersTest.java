@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -46,6 +47,18 @@ final class KnownAnswersTest {
         problem.rows(20_000, "%s * (50 + a * (2 * b - 1) + u)".formatted(unit), "1");
         problem.create(REGRESSION, "SELECT kind, side, y FROM problem");
         assertThat(worstMissAfter(500, "prediction")).isLessThan(0.1 * unit);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aWeakSignalLeavesTheModelAbleToLearnAStrongOne(int seed) {
+        var problem = new Problem(seed);
+        String noise = seed % 2 == 0 ? "IF(u < 0.05, -1000 * ln(v), 0)" : "1000 * u";
+        problem.rows(50_000, "%s + %d * a".formatted(noise, problem.between(0, 3)), "1");
+        problem.create(REGRESSION, "SELECT kind, side, y FROM problem");
+        assertThat(worstMissAfter(2000, "prediction")).isLessThan(25);
+        sql.execute("UPDATE problem SET y = y + 500 WHERE kind = 'kind 0'");
+        assertThat(worstMissAfter(1500, "prediction")).isLessThan(60);
     }
 
     @ParameterizedTest
@@ -108,6 +121,33 @@ final class KnownAnswersTest {
                 .isCloseTo(leftOut, within(1e-9))
                 .isLessThan(0.2);
         assertThat(Models.latestJob(sql, "answering")).containsEntry("not_published_because", null);
+    }
+
+    /** So high a rate leaves no unit of a narrow layer alive. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        task = 'regression'                | 10 * a + u        | 1       | predicts nearly the same
+        embed = ARRAY['kind']              | u < a / 10e0      | 1       | predicts nearly the same
+        task = 'regression'                | u                 | 1 + 9 * b |
+        task = 'regression', holdout = 0.2 | 10 * a + u        | 1       | no better than""")
+    void aConstantIsPublishedOnlyIfTheLabelsDependOnNoInput(
+            String options, String label, String weight, String objection) {
+        var problem = new Problem(0);
+        problem.rows(20_000, label, weight);
+        problem.create(
+                options + ", sample_weight = 'w', hidden = ARRAY[4, 4, 4], optimizer = 'adam', learning_rate = 3",
+                "SELECT kind, side, y, w FROM problem");
+        Object reason =
+                Models.row(sql, "TRAIN MODEL answering FOR 300 ITERATIONS").get("not_published_because");
+        assertThat(sql.longValue(
+                        "SELECT count(DISTINCT %s) FROM TABLE(predict(model => 'answering', version => 300, input => TABLE(problem)))"
+                                .formatted(options.contains("regression") ? "prediction" : "probabilities")))
+                .isOne();
+        if (objection == null) {
+            assertThat(reason).isNull();
+        } else {
+            assertThat(reason).asString().contains(objection);
+        }
     }
 
     /** Trains on, and compares the last version with the table {@code problem} in each cell. */

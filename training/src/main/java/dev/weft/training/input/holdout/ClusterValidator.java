@@ -433,6 +433,11 @@ public final class ClusterValidator implements Validator {
         return (float) total.loss();
     }
 
+    @Override
+    public boolean ignoresItsInputs(TrainingRecipe recipe, Version version, Lease lease) {
+        return new ConstancyCheck(node, store, scorers, sourceEngine, recipe, lease).ignoresItsInputs(version);
+    }
+
     private static FrozenQuery heldOutSource(TrainingRecipe recipe) {
         return recipe.source().running(recipe.model().definition().heldOutSource());
     }

@@ -1,6 +1,7 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.cluster.base.Json;
+import dev.weft.training.encoding.ConstantLoss;
 import dev.weft.training.encoding.RowCounter;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
@@ -37,11 +38,13 @@ final class DrawCollector implements KeptCollector {
     private final AtomicLong rowsBefore = new AtomicLong();
     private final AtomicReference<Findings> findings = new AtomicReference<>(Findings.NONE);
     private final KeyCounts keys;
+    private final ConstantLoss.Labels labels;
     private final ExactSum weights = new ExactSum();
 
     DrawCollector(SourceScan.Draw draw, Shelves shelves) {
         this.draw = draw;
         keys = KeyCounts.empty(draw.keyCounters());
+        labels = ConstantLoss.Labels.noneOf(draw.encoding());
         shuffle = draw.window().shuffle();
         window = draw.window().segments();
         drawn = shelves.open(Shelf.ROWS, window.size());
@@ -63,6 +66,7 @@ final class DrawCollector implements KeptCollector {
         private final DriftMeter meter;
         private final ByteSink payload = new ByteSink();
         private final ExactSum laneWeights = new ExactSum();
+        private final ConstantLoss.Labels laneLabels = ConstantLoss.Labels.noneOf(draw.encoding());
         private final RecordCombiner laneRows;
         private final RecordCombiner laneHashes;
 
@@ -96,7 +100,7 @@ final class DrawCollector implements KeptCollector {
             if (draw.counting()) {
                 meter.add(page, Arrays.copyOf(usable, count));
             }
-            reader.addWeights(page, usable, count, laneWeights);
+            reader.sumUp(page, usable, count, laneWeights, laneLabels);
             if (rows.addAndGet(count) > draw.rowsMax()) {
                 return;
             }
@@ -125,6 +129,7 @@ final class DrawCollector implements KeptCollector {
             laneHashes.flush();
             synchronized (weights) {
                 weights.add(laneWeights);
+                labels.add(laneLabels);
             }
             findings.accumulateAndGet(new Findings(counter.counts(), meter.finish()), Findings::plus);
         }
@@ -140,6 +145,7 @@ final class DrawCollector implements KeptCollector {
                 hashes.bytesBySlot(),
                 findings.get(),
                 weights,
+                labels,
                 keys));
     }
 
@@ -157,6 +163,7 @@ final class DrawCollector implements KeptCollector {
         keys.add(saved.keys());
         synchronized (weights) {
             weights.add(saved.weights());
+            labels.add(saved.labels());
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.training.encoding.ConstantLoss;
 import dev.weft.training.encoding.exact.ExactSum;
 
 /**
@@ -20,4 +21,5 @@ public record DrawResult(
         long[] hashBytes,
         Findings findings,
         ExactSum weights,
+        ConstantLoss.Labels labels,
         KeyCounts keys) {}

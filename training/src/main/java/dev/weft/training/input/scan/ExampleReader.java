@@ -1,6 +1,7 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.ConstantLoss;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
@@ -17,16 +18,14 @@ import java.util.stream.LongStream;
 public final class ExampleReader {
     private final ExampleWriter examples;
     private final Optional<LabelEncoder> labels;
-    private final boolean weighted;
+    private final boolean classified;
     private final int idColumn;
     private final Optional<HoldoutSides> holdout;
 
     ExampleReader(Encoding encoding, List<SourceColumn> columns) {
         examples = new ExampleWriter(encoding, columns);
         labels = encoding.target().map(target -> new LabelEncoder(target, columns));
-        weighted = encoding.sampleWeight().isPresent()
-                || (encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
-                        && classes.weights().stream().anyMatch(weight -> weight != 1));
+        classified = encoding.target().orElse(null) instanceof PredictionTarget.Classes;
         idColumn = encoding.id()
                 .map(id -> SourceColumn.positionOf(id.column(), columns))
                 .orElse(-1);
@@ -54,14 +53,21 @@ public final class ExampleReader {
                 .toArray();
     }
 
-    /** Adds the weights of the first so many of some usable rows. */
-    void addWeights(RowPage rowPage, int[] rows, int count, ExactSum into) {
-        if (!weighted) {
-            into.add(count);
-            return;
-        }
+    /** Adds the weights and the labels of the first so many of some usable rows. */
+    void sumUp(RowPage rowPage, int[] rows, int count, ExactSum weights, ConstantLoss.Labels seen) {
+        weights.add(count);
         for (int index = 0; index < count; index++) {
-            into.add(examples.weight(rowPage, rows[index], label(rowPage, rows[index])));
+            double label = label(rowPage, rows[index]);
+            double weight = examples.weight(rowPage, rows[index], label);
+            if (weight != 1) {
+                weights.add(weight);
+                weights.add(-1);
+            }
+            if (classified) {
+                seen.addClass((int) label, weight);
+            } else {
+                seen.addQuantity(label, weight);
+            }
         }
     }
 

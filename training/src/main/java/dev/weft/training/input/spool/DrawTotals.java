@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import dev.weft.training.encoding.ConstantLoss;
 import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.Window;
@@ -13,6 +14,7 @@ import dev.weft.training.input.scan.Tally;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Adds up what the nodes have drawn, and finds from that where in the order the window lies. */
 final class DrawTotals {
@@ -28,10 +30,12 @@ final class DrawTotals {
     private Findings findings = Findings.NONE;
     private final ExactSum weights = new ExactSum();
     private final KeyCounts keys;
+    private final ConstantLoss.Labels labels;
 
     DrawTotals(SourceScan.Draw draw) {
         this.draw = draw;
         keys = KeyCounts.empty(draw.keyCounters());
+        labels = ConstantLoss.Labels.noneOf(draw.encoding());
         window = draw.window();
         segmentBytes = new long[window.size()];
         hashBytes = new long[draw.hashBuckets()];
@@ -45,6 +49,7 @@ final class DrawTotals {
         rows += result.rows();
         findings = findings.plus(result.findings());
         weights.add(result.weights());
+        labels.add(result.labels());
         keys.add(result.keys());
         rowsBefore += result.rowsBefore();
         rowsInside += result.rowsInside();
@@ -77,6 +82,10 @@ final class DrawTotals {
     /** Of all the source's rows that can be trained on, and so the same for every window. */
     double meanWeight() {
         return weights.dividedBy(rows);
+    }
+
+    Optional<ConstantLoss> constantLoss() {
+        return draw.encoding().target().flatMap(target -> labels.lossOf(target, rows));
     }
 
     Tally repeats() {

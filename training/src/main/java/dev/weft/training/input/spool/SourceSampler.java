@@ -178,7 +178,8 @@ final class SourceSampler {
                 }
                 counts = Optional.of(totals.findings()
                         .plus(ofRowsLeftOut.orElse(Findings.NONE))
-                        .ofWholeSource(spec.encoding()));
+                        .ofWholeSource(spec.encoding())
+                        .withConstantLoss(totals.constantLoss()));
             }
             if (!shuffle().equals(draw.window().shuffle()) || rows > draw.rowsMax()) {
                 LOG.info("Sampling again: the source has %d rows, far from what was expected", rows);

@@ -22,7 +22,7 @@ import java.util.Optional;
 
 /**
  * Records the end of a job, whose result is published only if it can be read. If the model has a holdout, the result must also
- * pass a {@link HoldoutReview}. It remembers nothing, so a new leader comes to the same verdict.
+ * pass a {@link HoldoutReview}, and otherwise a {@link ConstancyReview}. It remembers nothing, so a new leader comes to the same verdict.
  */
 public record JobFinisher(ClusterNode cluster, Store store, Validator validator) {
     private static final String OUT_OF_REACH =
@@ -56,14 +56,17 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         if (model.options().validation().isEmpty()) {
             // This needs no pin: the record commits only if the model's versions are still those of the snapshot.
             Optional<String> loss = whatIsLostOfResult(snapshot, current);
-            return loss.isPresent() && mayComputeAgain(current)
-                    ? Outcome.RESULT_LOST
-                    : commit(Jobs.end(
-                            Transaction.on(snapshot),
-                            run,
-                            error,
-                            new HoldoutVerdict(Optional.empty(), loss),
-                            cluster.catalog().now()));
+            if (loss.isPresent() && mayComputeAgain(current)) {
+                return Outcome.RESULT_LOST;
+            }
+            Optional<String> objection =
+                    loss.or(() -> new ConstancyReview(store, validator).objection(snapshot, current));
+            return commit(Jobs.end(
+                    Transaction.on(snapshot),
+                    run,
+                    error,
+                    new HoldoutVerdict(Optional.empty(), objection),
+                    cluster.catalog().now()));
         }
         try (PinnedSnapshot pin = store.pin();
                 OpenLease open = store.openLease("the result of model " + model.name())) {
