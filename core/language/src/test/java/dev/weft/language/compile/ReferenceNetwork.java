@@ -49,8 +49,34 @@ final class ReferenceNetwork {
 
     double step(Run.Batch batch, int iteration) {
         double loss = loss(batch);
+        Map<Slot, double[][]> revivals = revivals();
         gradients(batch).forEach((slot, gradient) -> update(slot, gradient, iteration));
+        revivals.forEach((slot, change) -> state.put(slot, Run.combine(state.get(slot), change, Double::sum)));
         return loss;
+    }
+
+    /** How the recipe moves the units whose bias has no momentum, where the next layer's has some. */
+    private Map<Slot, double[][]> revivals() {
+        Map<Slot, double[][]> changes = new HashMap<>();
+        Optimization optimization = options.optimization();
+        boolean revives = optimization.optimizer() == Optimizer.MUON || optimization.baseWidth() > 0;
+        for (int layer = 1; revives && layer <= options.hidden().size(); layer++) {
+            double[] own = state.get(new Slot("biases_moment1", List.of(layer)))[0];
+            double[] next = state.get(new Slot("biases_moment1", List.of(layer + 1)))[0];
+            double share = Arrays.stream(next).map(Math::abs).sum() > 1e-10 ? 3 * learningRate : 0;
+            for (String family : List.of("weights", "biases")) {
+                Slot slot = new Slot(family, List.of(layer));
+                double[][] values = state.get(slot);
+                double goal = family.equals("biases") ? 0.1 : 0;
+                changes.put(
+                        slot,
+                        Run.table(
+                                values.length,
+                                own.length,
+                                (row, col) -> Math.abs(own[col]) < 1e-12 ? share * (goal - values[row][col]) : 0));
+            }
+        }
+        return changes;
     }
 
     Map<Slot, double[][]> gradients(Run.Batch batch) {
