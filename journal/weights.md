@@ -21,6 +21,7 @@ Every scan for a job's rows already passes all of them, so it adds their weights
 Whoever draws rows with other chances than equal ones has one thing to do: divide this table by a row's relative chance.
 
 The migration gives stored networks with weights today's text. Their versions keep the text that made them.
+The two oldest fixtures of `UpgradeTest` had the bits to which their weighted classifier trains on. Those were biased, so that test now has today's bits for it, and the old builds' for every other model.
 
 ## Fitting
 

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -28,6 +29,10 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 final class UpgradeTest {
     private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73", "377fade0", "45dc9e81");
+
+    /** The bits of a classifier that {@code check.sql} trains on. They are format 5's, since older builds divided each batch by its own weights. */
+    private static final Map<String, String> TRAINED_ON_WITH_WEIGHTS =
+            Map.of("93ebad7", "70b1dbc0012c3c64", "ad0d0f4c", "df549c0b1b747e5b");
 
     @TempDir
     private Path folder;
@@ -58,12 +63,12 @@ final class UpgradeTest {
             showCreateReproduces(release, admin, "regression", 20);
             showCreateReproduces(release, admin, "program", 20);
             showCreateReproduces(release, admin, "untrained", 10);
+            weightedModelsDivideByTheMeanOfAllRows(release, admin);
             oldWorkIsNotDoneAgain(admin);
             noRowChangesSides(release, admin);
             if (release.equals("377fade0")) {
                 textsBeyondTheirTypeCountAsTheyRead(admin);
             }
-            weightedModelsDivideByTheMeanOfAllRows(release, admin);
             Await.until("the old spools are freed", () -> spools.stream().noneMatch(Files::exists));
         }
     }
@@ -168,6 +173,10 @@ final class UpgradeTest {
             assertThat(sql.rows("EXPLAIN (TYPE LOGICAL) TRAIN MODEL %s WITH (derived = false)".formatted(model))
                             .toString())
                     .contains("relative_weights[i]");
+        }
+        if (TRAINED_ON_WITH_WEIGHTS.containsKey(release)) {
+            assertThat(sql.value("SELECT fingerprint FROM classifier.versions WHERE version = 70"))
+                    .isEqualTo(TRAINED_ON_WITH_WEIGHTS.get(release));
         }
     }
 
