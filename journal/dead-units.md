@@ -67,5 +67,8 @@ These are means of three seeds, on a random fifth of R's tables, with the option
 | diamonds | RMSE | 0.0921 (0.0917 to 0.0924) | 0.0917 (0.0908 to 0.0928) | 0.0923 |
 | Adult | AUC | 0.9247 (0.9242 to 0.9254) | 0.9244 (0.9240 to 0.9248) | 0.9249 |
 | flights | AUC | 0.7747 (0.7743 to 0.7751) | 0.7746 (0.7738 to 0.7751) | 0.7711 |
+| credit_data | AUC | 0.8556 | 0.8556 | |
+| concrete | RMSE | 4.42 (4.37 to 4.45) | 4.39 (4.33 to 4.45) | |
+| mlc_churn | AUC | 0.8986 | 0.8986 | |
 
 The differences lie within the seeds' ranges. In the simulator, an iteration of `rack` with Muon in 8 bits takes 3.89 s, for 3.97 before; the planner expects 3.33 s, for 3.31. On the first example, the three seeds end 490 to 498 apart after the rise.
