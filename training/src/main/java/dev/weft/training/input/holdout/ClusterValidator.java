@@ -435,7 +435,7 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public boolean ignoresItsInputs(TrainingRecipe recipe, Version version, Lease lease) {
-        return new ConstancyCheck(node, store, scorers, sourceEngine, recipe, lease).ignoresItsInputs(version);
+        return new ConstancyCheck(scans, store, scorers, sourceEngine, recipe, lease).ignoresItsInputs(version);
     }
 
     private static FrozenQuery heldOutSource(TrainingRecipe recipe) {

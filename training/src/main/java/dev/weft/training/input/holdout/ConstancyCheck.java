@@ -1,6 +1,5 @@
 package dev.weft.training.input.holdout;
 
-import dev.weft.cluster.ClusterNode;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
@@ -13,6 +12,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.model.ModelException;
@@ -33,7 +33,7 @@ import java.util.function.Consumer;
  * tried on many. It runs on a gateway.
  */
 record ConstancyCheck(
-        ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, TrainingRecipe recipe, Lease lease) {
+        ScanRunner scans, Store store, Scorers scorers, SourceEngine sourceEngine, TrainingRecipe recipe, Lease lease) {
     private static final Logger LOG = Logger.get(ConstancyCheck.class);
     private static final int FIRST_ROWS = 512;
     private static final long WORK_MAX = 1L << 36;
@@ -86,7 +86,7 @@ record ConstancyCheck(
     private double rangeOfPredictions(Scorer scorer, List<SourceColumn> columns, int rows, Consumer<StoredRows> drawn) {
         var task = new SourceScan.Sample(scorer.encoding().columns(), Map.of(), rows);
         List<FileRef> files;
-        try (ScanResult scan = ScanResult.of(node, sourceEngine, source(), task)) {
+        try (ScanResult scan = scans.run(source(), task)) {
             files = scan.sealLowest(task, lease);
         }
         var outputs = new DoubleSummaryStatistics[InputEffects.groupsOf(scorer.width())];
