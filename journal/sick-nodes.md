@@ -61,7 +61,7 @@ The notice ends after a minute, or a job with a distant `commit_every` would kee
 |---|---|
 | An error, or 410 as a drained gateway gives | The statement fails, which is what the announcement was to prevent |
 | A redirect to another gateway | Its address may be out of reach behind a load balancer, and clients may drop their password on the way. It ends anyway when the process stops |
-| **503** | JDBC asks again for two minutes, also while the port is closed, so it outlasts the restart. A load balancer has seen `/ready` fail already |
+| **503** | JDBC asks again until the port closes, and then fails with a statement that was never taken. A load balancer has seen `/ready` fail already |
 
 The first plan was to mark the gateway with the header by which commands pass over workers. But operators run `weft away` on the machine that they restart, so the command would have locked itself out, and so would `--cancel`.
 A header of its own now only moves the gateway to the end of a command's list. Statements that name `ANNOUNCE` or the tables of `weft status` are let in by their text, since the documented way in SQL has no header, and they hold up no stop.
@@ -75,3 +75,12 @@ So `ANNOUNCE RACK` writes all absences in one change, and the command waits for 
 
 Six local nodes in three racks, each with a gateway, were restarted rack by rack beside a job and a client that loaded and counted. On very busy cores `weft away --rack` took 24, 6 and 8 s, and all 8 confirmed loads were there.
 One load failed: it had chosen a gateway that was back, but still starting. Such a gateway now sends the same header as one that leaves.
+
+#### Tried by someone who did not write it
+
+The same six nodes were restarted rack by rack, the leader's first, beside a job that was sampling, loads, backups, and a JDBC client at each gateway with prepared inserts and read-only transactions.
+`weft away --rack` took 12, 10 and 6 s. The job arrived at a quiet run's bits. No accepted statement failed, each of 78 confirmed inserts was there once, and all 22 backups succeeded.
+
+- One load of 12 [was refused](bugs/command-failed-at-a-gateway-that-had-just-left.md), since the absence began between its look at `/health` and its first request.
+- The choice of 503 had rested on a wrong belief: that JDBC also asks again while the port is closed. It does so only for a statement that was taken up. A client with one gateway's address therefore failed 14 to 20 times in its restart, always with a refused connection and no effect. It takes a load balancer to hide a restart.
+- Reading the rule for an operator's statements showed that [a write could pass for one](bugs/write-passed-for-an-operators-statement.md).

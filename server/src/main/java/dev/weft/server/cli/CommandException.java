@@ -8,7 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 
 /** A failure whose message is all that the user needs to read. */
-public sealed class CommandException extends RuntimeException permits GatewayLost, NodeFailed {
+public sealed class CommandException extends RuntimeException permits GatewayLeaving, GatewayLost, NodeFailed {
     public CommandException(String message) {
         super(message);
     }

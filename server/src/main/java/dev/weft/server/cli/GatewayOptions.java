@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,7 +81,7 @@ public final class GatewayOptions {
                     continue;
                 }
                 return gatewayWatchdog.guard(gateway -> outlastingNodes(work, gateway));
-            } catch (GatewayLost e) {
+            } catch (GatewayLost | GatewayLeaving e) {
                 if (index + 1 == gateways.size()) {
                     throw e;
                 }
@@ -106,12 +108,21 @@ public final class GatewayOptions {
 
     /** Does work that is not safe to repeat. If the gateway is lost, or the command is interrupted, the user gets the advice. */
     public <T> T once(GatewayWatchdog.Work<T> work, Supplier<String> advice) throws IOException, SQLException {
-        var gatewayWatchdog = new GatewayWatchdog(gateway());
-        try (gatewayWatchdog) {
-            Interruption.advise(advice);
-            return gatewayWatchdog.guard(work);
-        } catch (GatewayLost e) {
-            throw e.advising(advice.get());
+        Set<Gateway> refusing = new HashSet<>();
+        while (true) {
+            Gateway gateway = gateway();
+            var gatewayWatchdog = new GatewayWatchdog(gateway);
+            try (gatewayWatchdog) {
+                Interruption.advise(advice);
+                return gatewayWatchdog.guard(work);
+            } catch (GatewayLeaving e) {
+                // Its absence began after it was chosen, so the next choice passes over it if there is another.
+                if (!refusing.add(gateway)) {
+                    throw e;
+                }
+            } catch (GatewayLost e) {
+                throw e.advising(advice.get());
+            }
         }
     }
 

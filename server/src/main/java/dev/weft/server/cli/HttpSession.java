@@ -3,6 +3,7 @@ package dev.weft.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import dev.weft.cluster.base.BackgroundLoop;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -69,6 +70,7 @@ public final class HttpSession implements AutoCloseable {
         try {
             return answer.get();
         } catch (ExecutionException e) {
+            Throwables.throwIfInstanceOf(e.getCause(), GatewayLeaving.class);
             String problem = CommandException.describe(e.getCause());
             throw e.getCause() instanceof IOException
                     ? GatewayLost.midway(problem, e)
@@ -87,7 +89,7 @@ public final class HttpSession implements AutoCloseable {
         var request = gateway.request(path).method(method, body);
         return http.sendAsync(request.build(), BodyHandlers.ofByteArray()).thenApply(response -> {
             if (response.statusCode() != 200) {
-                throw new CommandException(new String(response.body(), UTF_8));
+                throw GatewayLeaving.orOtherRefusal(response, new String(response.body(), UTF_8));
             }
             return response.body();
         });

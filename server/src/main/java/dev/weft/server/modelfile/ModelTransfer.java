@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
+import dev.weft.server.cli.GatewayLeaving;
 import dev.weft.server.cli.GatewayLost;
 import dev.weft.sql.models.files.ModelFiles;
 import java.io.IOException;
@@ -38,7 +39,7 @@ final class ModelTransfer implements AutoCloseable {
             throw GatewayLost.midway(CommandException.describe(e), e);
         }
         if (response.statusCode() != 200) {
-            throw new CommandException(text(response));
+            throw GatewayLeaving.orOtherRefusal(response, text(response));
         }
         return response;
     }

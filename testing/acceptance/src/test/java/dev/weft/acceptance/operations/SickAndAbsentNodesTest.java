@@ -64,7 +64,9 @@ final class SickAndAbsentNodesTest {
 
             awaitWait("its clients' statements to end");
             assertThat(send("POST", "/v1/statement", "SELECT 1").statusCode()).isEqualTo(503);
-            assertThat(send("POST", "/weft/uploads/v3", "").statusCode()).isEqualTo(503);
+            HttpResponse<String> refusal = send("POST", "/weft/uploads/v3", "");
+            assertThat(refusal.statusCode()).isEqualTo(503);
+            assertThat(refusal.headers().firstValue("X-Weft-Restarting")).isPresent();
             String both =
                     address + "," + CLUSTER.server((leader.index() + 1) % 3).getAuthority();
             assertThat(Distribution.weft("sql", "--server", both, "-e", "SELECT 41 + 1")

@@ -25,9 +25,12 @@ import java.util.regex.Pattern;
 @Priority(Priorities.USER - 3)
 public final class AwayGate implements ContainerRequestFilter, ContainerResponseFilter {
     private static final int OPERATORS_BYTES_MAX = 8192;
+    private static final String BEFORE_THE_VERB = "(?:[\\s(]++|--[^\\n]*+|(?>/\\*.*?\\*/)|EXECUTE\\s+IMMEDIATE\\s*')*+";
+    private static final String OPERATORS_TABLE =
+            "\\bsystem\"?\\.\"?(runtime\"?\\.\"?)?(nodes|copy_groups|given_up_history|jobs)\\b";
     private static final Pattern OPERATORS = Pattern.compile(
-            "\\bANNOUNCE\\s+(NODE|RACK)\\b|\\bsystem\"?\\.\"?(runtime\"?\\.\"?)?(nodes|copy_groups|given_up_history|jobs)\\b",
-            Pattern.CASE_INSENSITIVE);
+            BEFORE_THE_VERB + "(ANNOUNCE\\b|(SELECT|WITH|TABLE)\\b.*" + OPERATORS_TABLE + ")",
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     private final Leaving leaving;
     private final Admission admission;
@@ -42,10 +45,10 @@ public final class AwayGate implements ContainerRequestFilter, ContainerResponse
 
     /**
      * Whether a statement looks like one by which an operator follows or ends an absence, often at the very gateway that
-     * leaves. Those are always taken, and hold up no stop. A wrong guess costs only a statement that the stop then breaks.
+     * leaves. Those are always taken, and hold up no stop. A wrong guess costs only a query that the stop then breaks, and never a write.
      */
     static boolean isOperators(String text) {
-        return text.length() <= OPERATORS_BYTES_MAX && OPERATORS.matcher(text).find();
+        return text.length() <= OPERATORS_BYTES_MAX && OPERATORS.matcher(text).lookingAt();
     }
 
     /** What a stop must wait for, as the end of a sentence. */

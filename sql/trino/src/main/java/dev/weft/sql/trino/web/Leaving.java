@@ -6,6 +6,7 @@ import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Member;
+import dev.weft.sql.spi.web.Probe;
 import dev.weft.sql.spi.web.WebService;
 import jakarta.ws.rs.core.HttpHeaders;
 import jakarta.ws.rs.core.MediaType;
@@ -40,10 +41,11 @@ public final class Leaving {
                         .anyMatch(gateway -> !Absence.isAnnounced(latest, gateway.id()));
     }
 
-    /** On this status Trino's clients ask again by themselves, which outlasts a restart, and a load balancer tries another gateway. */
+    /** On this status Trino's clients ask again until the port closes, and a load balancer tries another gateway. So do our commands, on the header. */
     public static Response refusal() {
         return Response.status(Response.Status.SERVICE_UNAVAILABLE)
                 .header(HttpHeaders.RETRY_AFTER, 1)
+                .header(Probe.RESTARTING_HEADER, true)
                 .type(MediaType.TEXT_PLAIN)
                 .entity(AWAY)
                 .build();
