@@ -8,11 +8,14 @@ The outside check of 45dc9e81 listed these from our own documents. A *limit* her
 |---|---|---|
 | A stored `t$versions` hides the listing | [The upgrade renames it](bugs/stored-table-stands-in-for-a-listing.md) | |
 | A merge fails a table's only writer | [Its record waits for statements that are being analysed](bugs/merge-failed-a-stalled-writer.md) | A gateway that the leader cannot call for 90 s, but that still commits. Nothing tells it from a dead one, and waiting for that would keep merged files for ever. The statement changes nothing, and says so |
-| `INSERT ... WHERE NOT EXISTS` doubles a key | [It is checked as a `MERGE` is](bugs/insert-that-looked-first-doubled-a-key.md) | Reads of *other* tables, and attached Iceberg tables, keep snapshot isolation. No commit spans two tables, and Iceberg's appends have no conditions |
 | A read by time beside a rename | [The table is found by its id](bugs/read-by-time-missed-a-commit-before-a-rename.md) | A name means the table that has it now, also with `AS OF`. That is one answer for each table |
 | An attached file is replaced under a `LIMIT`, or within a second | [Its time is compared before any rows pass](bugs/limit-missed-a-replaced-file.md), on a file system to the millisecond | A replacement of the same length on S3, or on a file system that keeps whole seconds, within a second of the first *write*. S3's ETag would show it, but Trino's file system hands none on. Waiting until each file is two seconds old would close it, and delay every read of a new file; jobs do wait |
 
 ## Limits
+
+**`INSERT ... WHERE NOT EXISTS` can double a key.** A cure was built in 57097aff: an `INSERT` that had scanned its own table was checked as a `MERGE` is, and counted as one for others. It lost, and was taken out before any release, because it breaks [P23](promises.md):
+an `INSERT` conflicts with nothing. Programs that follow the released manual send no `INSERT` again, and every one that reads its table, be it only for `max(day)`, could have begun to fail, and to fail a `DELETE` beside it. Starting it again unseen would keep P23, but a restart keeps its plan and its snapshot.
+Each of the two statements gives the right answer for its snapshot, as the manual says. **`MERGE` is the way to keep a key unique** (`ConcurrentWritesTest.mergesInsertEachKeyOnce`), and `appendsThatReadTheirOwnTableDoNotConflictEither` now holds the promise for such an `INSERT`.
 
 **Another program overwrites a commit in Weft's Iceberg folder.** Whoever may write there may also delete every file, and a file system has no lock that binds a program which does not ask for it. Programs that follow Iceberg's rule, never to replace a version, lose the race instead.
 What Weft can do is notice, and it refuses the table (`OtherPeoplesFilesTest.aCommitThatAnotherProgramHasOverwrittenIsNotLostInSilence`). To keep its own copy and put that back would destroy the other program's confirmed commit in turn.

@@ -707,7 +707,6 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A table named `t$versions` stood in for the versions of a later table `t`](stored-table-stands-in-for-a-listing.md) |  | fixed |
 | PROMISE | [A merge could fail a table's only writer](merge-failed-a-stalled-writer.md) |  | fixed |
 | WRONG | [A read by time missed a commit if the table was then renamed or dropped](read-by-time-missed-a-commit-before-a-rename.md) |  | fixed |
-| WRONG | [Two `INSERT ... WHERE NOT EXISTS` at once both added their key](insert-that-looked-first-doubled-a-key.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
 | HOLE | [A source that was narrowed, restored or attached anew opened its model's keys](changed-sources-opened-a-models-keys.md) | V1, V2, V3, V5, V10 | fixed |
 | HOLE | [A clone showed the categories and keys that its original hid](clone-showed-a-hidden-source.md) | G13 | fixed |

@@ -42,6 +42,21 @@ final class ConcurrentWritesTest {
     }
 
     @Test
+    void appendsThatReadTheirOwnTableDoNotConflictEither() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("lookers")) {
+            sql.execute("CREATE TABLE log AS SELECT 0 AS n");
+            onEachClient(client -> {
+                try (Sql writer = connect(client)) {
+                    for (int round = 0; round < 2; round++) {
+                        writer.execute("INSERT INTO lookers.log SELECT max(n) + 1 FROM lookers.log WHERE n >= 0");
+                    }
+                }
+            });
+            assertThat(sql.longValue("SELECT count(*) FROM log")).isEqualTo(1 + 2 * CLIENTS);
+        }
+    }
+
+    @Test
     void noUpdateIsLostAndARefusedOneChangesNothing() throws Exception {
         try (Sql sql = cluster.connectToNewSchema("updates")) {
             sql.execute("CREATE TABLE counter AS SELECT 0 AS n");
@@ -79,28 +94,6 @@ final class ConcurrentWritesTest {
             assertThat(sql.longValue("SELECT count(*) FROM keys"))
                     .isPositive()
                     .isEqualTo(sql.longValue("SELECT count(DISTINCT k) FROM keys"));
-        }
-    }
-
-    @Test
-    void soDoInsertsThatLookForItFirst() throws Exception {
-        try (Sql sql = cluster.connectToNewSchema("lookers")) {
-            sql.execute("CREATE TABLE keys (k INTEGER)");
-            List<String> absences = List.of(
-                    "NOT EXISTS (SELECT 1 FROM lookers.keys WHERE k = %d)",
-                    "%d NOT IN (TABLE lookers.keys)", "(SELECT coalesce(max(k), -1) FROM lookers.keys) < %d");
-            for (int round = 0; round < absences.size(); round++) {
-                String insert = "INSERT INTO lookers.keys SELECT %1$d WHERE " + absences.get(round);
-                int key = round;
-                onEachClient(client -> {
-                    try (Sql writer = connect(client)) {
-                        executeUnlessInConflict(writer, insert.formatted(key));
-                    }
-                });
-            }
-            assertThat(sql.column("TABLE keys")).containsExactlyInAnyOrder(0, 1, 2);
-            assertThat(sql.column("SELECT DISTINCT operation FROM \"keys$versions\""))
-                    .containsOnly("CREATE", "INSERT");
         }
     }
 

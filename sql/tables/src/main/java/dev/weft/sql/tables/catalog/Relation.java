@@ -22,7 +22,7 @@ public sealed interface Relation {
     /**
      * @param id survives renaming and replacing
      * @param definedAt the version that last created or replaced the table; files written for an earlier one do not fit
-     * @param changedAt the last version that deleted rows, or wrote by what it had read of the table, or 0
+     * @param changedAt the last version that updated, merged or deleted rows, or 0
      * @param keepVersions how many versions stay readable, counting the current one
      * @param sameAs present if the latest versions have only set comments: the {@link #content} of the one before them
      */

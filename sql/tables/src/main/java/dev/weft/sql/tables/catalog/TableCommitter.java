@@ -109,7 +109,7 @@ public final class TableCommitter {
 
     /**
      * Commits a new version of a table. There are two kinds of conflict: the statement removes a file that another
-     * commit has removed, or it has read the table and would no longer read the same files because of
+     * commit has removed, or it is a {@link TableOperation#CHANGE} that would no longer read the same files because of
      * a commit since it began. A merge is neither.
      *
      * @param seen the table as the statement saw it
@@ -131,7 +131,7 @@ public final class TableCommitter {
         commit(name, seen, writer, (change, table, before) -> {
             List<Entry> merges =
                     operation == TableOperation.INSERT ? List.of() : RecentMerge.since(change.snapshot(), seen);
-            if (operation.readsRows()
+            if (operation == TableOperation.CHANGE
                     && new RivalChanges(store, manifestTree, scanned).areBetween(seen, merges, table)) {
                 throw conflict(name);
             }

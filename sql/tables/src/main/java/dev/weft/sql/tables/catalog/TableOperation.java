@@ -13,21 +13,10 @@ public enum TableOperation {
     /** A DELETE that removes all rows, without reading them. */
     DELETE,
     /** A merge of files. It makes no version, but stored versions may have this name. */
-    OPTIMIZE,
-    /** An INSERT that has read its own table, and so may have looked for the very keys that it adds. */
-    READING_INSERT;
+    OPTIMIZE;
 
-    public String shownName() {
-        return (this == READING_INSERT ? INSERT : this).name();
-    }
-
-    /** Whether it must check that it would still read the same files. */
-    boolean readsRows() {
-        return this == CHANGE || this == READING_INSERT;
-    }
-
-    /** Whether a concurrent statement that {@linkplain #readsRows reads rows} must make its check. */
+    /** Whether a concurrent {@link #CHANGE} must check that it would still read the same files. */
     boolean changesRows() {
-        return readsRows() || this == DELETE;
+        return this == CHANGE || this == DELETE;
     }
 }

@@ -93,7 +93,7 @@ public record ScanHandle(
     }
 
     /** Passes the files that may hold rows of the scan, read or not, and the manifests above them. */
-    public Predicate<ManifestEntry> matchingFiles(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
+    Predicate<ManifestEntry> matchingFiles(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
         return new FileFilter(table.definition(), predicateWith(joinKeys));
     }
 

@@ -45,7 +45,6 @@ import io.trino.spi.connector.RetryMode;
 import io.trino.spi.connector.RowChangeParadigm;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.connector.WriterScalingOptions;
-import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.statistics.ComputedStatistics;
 import java.util.Collection;
 import java.util.List;
@@ -53,7 +52,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.FutureTask;
-import java.util.function.Predicate;
 
 /** The statements that write rows. Each begins by opening a lease for its files, and finishes with one commit. */
 public final class WeftMetadata extends DefiningMetadata {
@@ -155,16 +153,13 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
-        List<Predicate<ManifestEntry>> read = scope.scansOf(write.name()).stream()
-                .map(scan -> scan.matchingFiles(write.table().current(), TupleDomain.all()))
-                .toList();
         committer.change(
                 write.name(),
                 write.table(),
-                read.isEmpty() ? TableOperation.INSERT : TableOperation.READING_INSERT,
+                TableOperation.INSERT,
                 write.lease(),
                 smallInserts.joined(write, Fragments.decode(fragments)),
-                file -> read.stream().anyMatch(scan -> scan.test(file)));
+                _ -> false);
         return Optional.empty();
     }
 

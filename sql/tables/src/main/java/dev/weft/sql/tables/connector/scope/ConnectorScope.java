@@ -15,7 +15,6 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.catalog.WeftError;
-import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -49,7 +48,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private final Set<String> keysRead = new HashSet<>();
     private final Set<String> keysKept = new HashSet<>();
     private final Map<String, Entry> versionsRead = new HashMap<>();
-    private final Set<ScanHandle> scans = new HashSet<>();
+    private final Set<SchemaTableName> scanned = new HashSet<>();
     private final Map<Object, Object> remembered = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
     private Optional<InternalQuery> internal = Optional.empty();
@@ -223,16 +222,15 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         keysKept.add(key);
     }
 
-    synchronized void noteScanned(ScanHandle scan) {
+    synchronized void noteScan(SchemaTableName table, boolean isOfCurrentRows) {
         isBeingAnalyzed = false;
-        scans.add(scan);
+        if (isOfCurrentRows) {
+            scanned.add(table);
+        }
     }
 
-    /** The scans of a table's current rows that have begun. */
-    public synchronized List<ScanHandle> scansOf(SchemaTableName table) {
-        return scans.stream()
-                .filter(scan -> scan.name().equals(table) && scan.version().isEmpty())
-                .toList();
+    synchronized boolean hasScanned(SchemaTableName table) {
+        return scanned.contains(table);
     }
 
     /** Computes a value once for the statement. The key's class tells values of different types apart. */

@@ -115,13 +115,13 @@ public final class NameResolver {
 
     /** Resolves a scan that is about to run, as {@link #source} does, and notes that the statement reads the table. */
     public ResolvedTable beginScan(ScanHandle scan) {
-        scope.noteScanned(scan);
+        scope.noteScan(scan.name(), scan.version().isEmpty());
         return source(scan);
     }
 
     /** The table as the statement saw it, if the statement has read its current rows. */
     public Optional<Relation.Table> scanned(SchemaTableName name) {
-        return scope.scansOf(name).isEmpty() ? Optional.empty() : Tables.table(scope.snapshot(), name);
+        return scope.hasScanned(name) ? Tables.table(scope.snapshot(), name) : Optional.empty();
     }
 
     public ResolvedTable.Stored writable(ConnectorTableHandle handle) {

@@ -78,7 +78,7 @@ public record TableListings(Catalog catalog, Store store, ManifestTree manifests
                 .map(version -> List.<Object>of(
                         version.number(),
                         version.committedAt(),
-                        version.operation().shownName(),
+                        version.operation().name(),
                         version.rows(),
                         version.files(),
                         version.bytes()))
