@@ -73,3 +73,27 @@ The noted owners also answer whether she could have granted a table that is gone
 Trino has a provider of groups, but the system's own queries pass it by, and it knows nothing of transactions. `InternalSessions` already sees every session, so the roles are set there.
 A transaction gets only those that it had at its start and still has. A model's query that asks for them freezes them with its tables, or a change of roles during a night would give a restarted job other rows.
 Shared answers and the short path already refused any text that calls `current_groups()`, views included, so they needed a test and no change. Such a view is therefore never shared, even among readers with the same roles.
+
+## What a second pair of eyes found
+
+Someone who had not written this used it on three gateways with passwords, and read the diff for other ways in which a model or a text changes hands. There were three, each shown on that cluster before it was mended:
+
+- [A clone or a promotion into a role's model](bugs/copy-into-a-roles-model-opened-its-source.md) is a handover by another name. Judging all of the copy's sources would have closed the team's model after every promotion of its own clone, so only the new ones count.
+- [A view with `SECURITY INVOKER`](bugs/handover-lent-rights-to-an-invokers-view.md) gains rights when its new owner's views read it. Dropping its grants would have broken the usual such view, which reads tables that its owner cannot grant.
+- [A schedule](bugs/schedule-told-too-much-after-a-handover.md) remembered who had set it, and quoted errors to whoever owned it.
+
+The filled list of privileges also led to [a `REVOKE` that failed](bugs/listed-owner-could-not-be-revoked.md).
+
+These held:
+
+| Tried | Result |
+|---|---|
+| Views of two nested roles inside each other, and a member's view around them | Members read them, and a grantee from outside is refused |
+| A role revoked from a role, after repeated counts, lookups and a prepared statement on another gateway | All follow at the next statement |
+| 60 changes of a role, each read at once through another gateway, with and without passwords | None was stale. Without passwords nothing makes the gateway catch up first, so this is likely and not certain |
+| Refits by an owner to whom the source is closed, with casts that fail only on the replaced rows | No old value was shown |
+| An upgrade from 45dc9e81, then `INSPECT`, a rebuild, `DROP USER` with an heir, a namesake, and three partial restores of the old backup | The grant held, and the namesake got nothing |
+| JDBC's `getTablePrivileges` | The driver refuses it, with "privileges not supported" |
+| `SET ROLE` on 45dc9e81 | A named role failed there too, so only `NONE` is newly refused. Its documents mention neither |
+
+Races were read and not run. A handover rewrites the model's record, which a refit, a promotion, an import and the start of a job each require to be as they saw it.

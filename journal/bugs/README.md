@@ -736,6 +736,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A grant on a restored copy opened the models of its original](restored-copy-passed-for-its-original.md) |  | fixed |
 | HOLE | [A restored view or model ran as a later user of its owner's name](restored-view-ran-as-a-later-user.md) | V6 | fixed |
 | HOLE | [After a whole restore, a dropped user's view ran as his namesake](whole-restore-let-a-view-run-as-a-namesake.md) | D205 | fixed |
+| HOLE | [A clone or a promotion into a role's model opened the source to all members](copy-into-a-roles-model-opened-its-source.md) |  | fixed |
+| HOLE | [A handover lent its receiver's rights to the text of a view with `SECURITY INVOKER`](handover-lent-rights-to-an-invokers-view.md) |  | fixed |
+| HOLE | [A schedule showed its jobs to whoever had set it, and a source's rows to a new owner](schedule-told-too-much-after-a-handover.md) |  | fixed |
+| PROMISE | [`REVOKE` failed for an owner that the list of privileges named](listed-owner-could-not-be-revoked.md) |  | fixed |
 | WRONG | [The standard lists of rights were empty](standard-lists-of-rights-were-empty.md) | A204 | fixed |
 | HOLE | [After a REVOKE, a model's owner could list its batches again by dropping his own view](revoked-owner-listed-batches-by-dropping-a-view.md) |  | fixed |
 | HOLE | [After a REVOKE, a model's owner could read its keys and inputs again by changing his own view](revoked-owner-read-keys-by-dropping-a-view.md) |  | fixed |

@@ -4,6 +4,7 @@ import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.harness.Await;
 import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -329,6 +330,92 @@ final class TeamsTest {
                 "GRANT INSPECT ON MODEL triage TO care");
         sam.run("GRANT INSPECT ON MODEL triage TO care");
         run(tia, "TABLE triage.inputs", "CREATE MODEL mine CLONE triage");
+    }
+
+    @Test
+    void aCopyInThePlaceOfARolesModelOpensNoSourceToTheRole() {
+        Sql wes = creator("wes");
+        Sql xia = creator("xia");
+        run(
+                admin,
+                "CREATE ROLE squad",
+                "GRANT squad TO wes, xia",
+                "CREATE TABLE charts AS " + ROWS,
+                "GRANT SELECT ON charts TO wes");
+        run(wes, "CREATE SCHEMA base AUTHORIZATION ROLE squad", "CREATE TABLE base.t AS " + ROWS);
+        for (String name : List.of("cloned", "promoted", "tuned")) {
+            run(wes, model(name, "base.t"), "ALTER MODEL %s SET AUTHORIZATION squad".formatted(name));
+        }
+        run(
+                wes,
+                model("private", "charts"),
+                "TRAIN MODEL private FOR 1 ITERATION",
+                "CREATE OR REPLACE MODEL cloned CLONE private",
+                "ALTER MODEL promoted PROMOTE private",
+                "CREATE MODEL candidate CLONE tuned",
+                "CREATE OR REPLACE TABLE base.t AS " + ROWS,
+                "TRAIN MODEL candidate FOR 1 ITERATION",
+                "ALTER MODEL tuned PROMOTE candidate");
+        admin.run("DROP TABLE charts");
+
+        denied(xia, "TABLE cloned.inputs", "TABLE promoted.inputs");
+        run(xia, "TABLE tuned.inputs");
+        admin.run("GRANT INSPECT ON MODEL promoted TO squad");
+        run(xia, "TABLE promoted.inputs");
+    }
+
+    @Test
+    void aHandoverLendsNoRightsToTheTextOfAnInvokersView() {
+        Sql yan = creator("yan");
+        Sql zed = user("zed");
+        run(admin, "CREATE TABLE bonuses AS SELECT 9 x", "GRANT SELECT ON bonuses TO yan");
+        run(
+                yan,
+                "CREATE SCHEMA attic",
+                "CREATE VIEW attic.v SECURITY INVOKER AS SELECT 1 x",
+                "GRANT SELECT ON attic.v TO zed");
+        run(admin, "CREATE VIEW notices AS TABLE attic.v", "GRANT SELECT ON notices TO zed");
+        yan.run("CREATE OR REPLACE VIEW attic.v SECURITY INVOKER AS TABLE bonuses");
+        denied(zed, "TABLE notices");
+
+        admin.run("DROP USER yan REASSIGN OWNED TO admin");
+        denied(zed, "TABLE notices");
+        admin.run("GRANT SELECT ON bonuses TO zed");
+        assertThat(zed.column("TABLE attic.v")).containsExactly(9);
+        admin.run("GRANT SELECT ON attic.v TO zed");
+        assertThat(zed.column("TABLE notices")).containsExactly(9);
+    }
+
+    @Test
+    void aScheduleTellsNothingToWhoeverMayNotSeeItsModelOrSource() {
+        Sql abe = creator("abe");
+        Sql bea = user("bea");
+        run(admin, "CREATE ROLE shift", "GRANT shift TO abe");
+        run(
+                abe,
+                "CREATE SCHEMA plant",
+                "CREATE TABLE plant.t AS " + ROWS,
+                "CREATE TABLE plant.codes AS SELECT id, CAST('1' AS varchar) code, y FROM plant.t",
+                "GRANT SELECT ON plant.t TO shift",
+                model("nightly", "plant.t"),
+                model("stuck", "plant.codes WHERE CAST(code AS integer) > 0"),
+                "INSERT INTO plant.codes VALUES (99, 'flu', true)",
+                "ALTER MODEL nightly SET AUTHORIZATION shift",
+                "ALTER MODEL nightly SET SCHEDULE '* * * * * *' FOR 1 ITERATIONS",
+                "ALTER MODEL stuck SET SCHEDULE '* * * * * *' FOR 1 EPOCHS");
+        String jobs = "SELECT job_id FROM system.jobs WHERE model = 'nightly'";
+        Await.until(
+                "both schedules have come due",
+                () -> !admin.rows(jobs).isEmpty()
+                        && abe.rows("SHOW SCHEDULES").toString().contains("flu"));
+        run(admin, "ALTER MODEL nightly DROP SCHEDULE", "REVOKE shift FROM abe");
+        assertThat(abe.rows(jobs)).isEmpty();
+
+        admin.run("ALTER MODEL stuck SET AUTHORIZATION bea");
+        assertThat(bea.rows("SHOW SCHEDULES").toString())
+                .contains("are told why")
+                .doesNotContain("flu");
+        run(admin, "ALTER MODEL stuck DROP SCHEDULE");
     }
 
     @Test

@@ -162,6 +162,22 @@ final class TrustingClusterTest {
         }
     }
 
+    /** That is what dbt does to a table whose grants it manages. */
+    @Test
+    void whateverTheListOfPrivilegesShowsCanBeRevoked() {
+        try (Sql tool = Sql.connect(cluster.jdbcUrl(0), "tool")) {
+            tool.execute("CREATE TABLE managed AS SELECT 1 x");
+            assertThat(
+                            tool.column(
+                                    "SELECT DISTINCT grantee FROM information_schema.table_privileges WHERE table_name = 'managed'"))
+                    .containsExactly("tool");
+            tool.execute("REVOKE SELECT ON managed FROM tool");
+            assertThatThrownBy(() -> tool.execute("REVOKE SELECT ON managed FROM tol"))
+                    .hasMessageContaining("no user or role");
+            tool.execute("DROP TABLE managed");
+        }
+    }
+
     @Test
     void aCommandIsRecordedHoweverItsTextWasMade() {
         String padding = "x".repeat(5000);

@@ -29,6 +29,9 @@ public record TrainingSchedule(
         Optional<String> lateBecause) {
     private static final String PREFIX = "schedule/";
 
+    /** The start of what a scheduled job has in place of a query's id. */
+    private static final String RUN_OF = "schedule ";
+
     /** A clock that is set back by less repeats no run. One that is set back by more was wrong, and its runs do not count. */
     private static final Duration CORRECTION_MIN = Duration.ofHours(3);
 
@@ -48,6 +51,10 @@ public record TrainingSchedule(
 
     public static boolean exists(Snapshot snapshot, Model model) {
         return snapshot.get(key(model.name())).isPresent();
+    }
+
+    public static boolean hasStarted(Job job) {
+        return job.terms().queryId().startsWith(RUN_OF);
     }
 
     /** Sets a model's schedule, in place of any that it has. */
@@ -93,7 +100,7 @@ public record TrainingSchedule(
                 order.unpublished(),
                 order.user(),
                 order.account(),
-                "schedule " + due,
+                RUN_OF + due,
                 now));
     }
 

@@ -6,6 +6,8 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.syntax.Excerpt;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.ColumnSpelling;
@@ -65,7 +67,8 @@ record ChangingStatements(
         Validator validator,
         PredictionCheck predictions,
         ClusterPlanner planner,
-        PlanningLimits limits) {
+        PlanningLimits limits,
+        Access access) {
     static final List<ColumnMetadata> RESULT = List.of(
             new ColumnMetadata("model", VarcharType.VARCHAR),
             new ColumnMetadata("version", BigintType.BIGINT),
@@ -310,7 +313,15 @@ record ChangingStatements(
                                     change.lease()));
             List<String> changes = new ArrayList<>(inWords(KeptLabel.changes(old.target(), aligned.target())));
             noteNeeded(snapshot, seen, recipe, changes);
-            var rider = fedBy(seen, Provenance.of(snapshot, candidate).readings());
+            var fed = fedBy(seen, Provenance.of(snapshot, candidate).readings());
+            boolean closed = access.copyStaysClosed(snapshot, candidate, seen);
+            UnaryOperator<Transaction.Builder> rider = commit -> {
+                if (closed) {
+                    String key = Models.key(seen.name());
+                    Rights.put(commit, key, Rights.of(commit.snapshot(), key).withInherited(true));
+                }
+                return fed.apply(commit);
+            };
             return result(seen, change.promote(goingOn, version, defined.inputs(), rider), changes);
         }
     }

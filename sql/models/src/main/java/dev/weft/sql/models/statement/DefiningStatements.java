@@ -145,7 +145,8 @@ final class DefiningStatements {
                             .guardAndEnd(owned(
                                     Provenance.add(ModelChanges.create(snapshot, model), model, frozen.readings()),
                                     model,
-                                    before))
+                                    before,
+                                    /* closed= */ false))
                             .requireAbsent(Tables.schemaKey(model.name()))
                             .build()
                     : Transaction.on(snapshot).build());
@@ -202,12 +203,17 @@ final class DefiningStatements {
                 base.definition().ownedBy(ownerOf(clone.model(), context)).altered(clone.options());
         Model model = new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, base.inputs());
         limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
+        boolean closed = Models.find(before, clone.model())
+                .filter(replaced -> Rights.of(before, Models.key(replaced.name()))
+                        .isOwnedBy(definition.source().user()))
+                .filter(replaced -> access.copyStaysClosed(before, original, replaced))
+                .isPresent();
         Snapshot decidedAt = versions.clone(
                 original,
                 clone.version(),
                 model,
                 change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
-                        ? owned(change, model, before).requireAbsent(Tables.schemaKey(model.name()))
+                        ? owned(change, model, before, closed).requireAbsent(Tables.schemaKey(model.name()))
                         : Transaction.on(change.snapshot()));
         return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
                 .map(List::<Object>of)
@@ -261,9 +267,9 @@ final class DefiningStatements {
                 context.scope().snapshot(), Models.key(model), context.session().getUser());
     }
 
-    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
+    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen, boolean closed) {
         Rights.claimAfresh(
-                change, Models.key(model.name()), model.definition().source().user(), seen);
+                change, Models.key(model.name()), model.definition().source().user(), seen, closed);
         return change;
     }
 

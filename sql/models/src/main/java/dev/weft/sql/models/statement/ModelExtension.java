@@ -78,7 +78,7 @@ public final class ModelExtension implements Extension {
         this.defining =
                 new DefiningStatements(cluster, store, sources, predictions, trainingService.layouts(), access, limits);
         this.changing = new ChangingStatements(
-                cluster, store, sources, validator, predictions, trainingService.layouts(), limits);
+                cluster, store, sources, validator, predictions, trainingService.layouts(), limits, access);
         this.trainingStatements = new TrainingStatements(trainingService, limits, guard);
         this.schedules = new ScheduleStatements(cluster.catalog(), access);
         this.explanations = new Explanations(trainingService, this.trainingStatements, limits, guard);

@@ -15,11 +15,13 @@ import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.job.records.TrainingSchedule;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ModelRef;
+import dev.weft.training.model.Models;
 import io.trino.spi.connector.ColumnMetadata;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** {@code SET SCHEDULE}, {@code DROP SCHEDULE} and {@code SHOW SCHEDULES}. */
 record ScheduleStatements(Catalog catalog, Access access) {
@@ -55,11 +57,14 @@ record ScheduleStatements(Catalog catalog, Access access) {
         Permissions permissions = access.permissions(context.scope());
         return TrainingSchedule.all(context.scope().snapshot()).stream()
                 .filter(schedule -> permissions.manages(new Securable.Model(schedule.model())))
-                .map(ScheduleStatements::describe)
+                .map(schedule -> describe(
+                        schedule, permissions.isLeftOutOf(Models.get(permissions.snapshot(), schedule.model()))))
                 .toList();
     }
 
-    private static List<Object> describe(TrainingSchedule schedule) {
+    /** @param censored whether to hide the reasons, which can quote the source's rows */
+    private static List<Object> describe(TrainingSchedule schedule, boolean censored) {
+        UnaryOperator<String> told = reason -> censored ? "Only those who may read its source are told why" : reason;
         return Arrays.asList(
                 schedule.model(),
                 schedule.timetable().cron(),
@@ -70,8 +75,9 @@ record ScheduleStatements(Catalog catalog, Access access) {
                 schedule.last().flatMap(TrainingSchedule.Occurrence::job).orElse(null),
                 schedule.last()
                         .flatMap(TrainingSchedule.Occurrence::skippedBecause)
+                        .map(told)
                         .orElse(null),
-                schedule.lateBecause().orElse(null));
+                schedule.lateBecause().map(told).orElse(null));
     }
 
     private static String describe(TrainRequest.Extent extent) {

@@ -4,7 +4,15 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.Audit;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
+import dev.weft.training.source.Reading;
+import java.util.Set;
 
 /**
  * The rules of access, for any code on a gateway that shows or changes something on a user's behalf. SQL that is run
@@ -62,6 +70,22 @@ public final class Access {
         Snapshot snapshot = scope.snapshot();
         return new Permissions(
                 user, snapshot, scope.spansStatements() ? catalog.latest() : snapshot, enforced, queries);
+    }
+
+    /**
+     * Whether a model of a role must keep its sources closed to that role, as after a handover, once a member has put a copy of another model in
+     * its place. The member may have read more than the role could.
+     */
+    public boolean copyStaysClosed(Snapshot snapshot, Model original, Model target) {
+        Rights rights = Rights.of(snapshot, Models.key(target.name()));
+        Set<Reading> known =
+                rights.inherited() ? Set.of() : Provenance.of(snapshot, target).readings();
+        return rights.owner()
+                .filter(owner ->
+                        Accounts.find(snapshot, owner, Account.Kind.ROLE).isPresent())
+                .map(role -> permissions(role, snapshot))
+                .filter(role -> !role.isAdministrator() && !new SourceRights(role).seesAllBeyond(known, original))
+                .isPresent();
     }
 
     void connect(InternalQueries gatewayQueries) {

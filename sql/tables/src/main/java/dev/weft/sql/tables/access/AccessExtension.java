@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Runs the statements about users, roles and grants. They work, and are recorded, also where nothing is enforced. */
 public record AccessExtension(Catalog catalog, Access access) implements Extension {
@@ -315,7 +316,10 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         if (change.snapshot().get(object.key()).isPresent()) {
             change.requirePresent(object.key());
         }
-        statement.grantees().forEach(grantee -> Accounts.get(change, grantee));
+        // The standard lists name an owner that has no account, and tools revoke whatever those show.
+        statement.grantees().stream()
+                .filter(grantee -> statement.grant() || !isAnOwner(change.snapshot(), object, grantee))
+                .forEach(grantee -> Accounts.get(change, grantee));
         Rights rights = Rights.of(change.snapshot(), object.key()).regranted(statement.grantees(), held -> {
             if (statement.grant()) {
                 held.addAll(statement.privileges());
@@ -323,7 +327,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                 held.removeAll(statement.privileges());
             }
         });
-        if (statement.grant() && permissions.awaitsItsOwnersWord(object)) {
+        if (statement.grant() && object instanceof Securable.Table && rights.inherited()) {
             Permissions.require(
                     permissions.speaksForOwnerOf(object), "grant on %s before its new owner has".formatted(object));
             rights = rights.withInherited(false);
@@ -338,6 +342,11 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                     .withInherited(rights.inherited() && !rights.isOwnedByAnyOf(statement.grantees()));
         }
         Rights.put(change, object.key(), rights);
+    }
+
+    private static boolean isAnOwner(Snapshot snapshot, Securable object, String login) {
+        return Stream.concat(Stream.of(object), object.container().stream())
+                .anyMatch(each -> Rights.of(snapshot, each.key()).isOwnedBy(login));
     }
 
     private Snapshot administer(StatementScope scope, String action, Consumer<Transaction.Builder> rule) {

@@ -26,8 +26,8 @@ import java.util.TreeSet;
  * The passing of one object to another owner, which must show nobody a row that he could not see before. It is judged before it is made,
  * so that of several, none counts against the next: a former owner could grant her view only while she had its table.
  *
- * @param query what the object runs with its owner's rights, if anything
- * @param keepsGrants whether the former owner could have granted all that the query reads
+ * @param query the text of a view or a model, in its owner's name
+ * @param shareable whether the former owner could have granted all that the query reads
  */
 record Handover(
         Access access,
@@ -35,15 +35,15 @@ record Handover(
         Securable object,
         String receiver,
         Optional<SourceQuery> query,
-        boolean keepsGrants) {
+        boolean shareable) {
     static Handover judged(Access access, Permissions giver, Securable object, String receiver) {
         Snapshot seen = giver.snapshot();
         check(giver, Transaction.on(seen), object, receiver);
         Optional<SourceQuery> query = queryOf(seen, object);
-        boolean keepsGrants = query.map(
+        boolean shareable = query.map(
                         text -> access.permissions(text.user(), seen).couldGrantAllOf(text))
                 .orElse(true);
-        return new Handover(access, seen, object, receiver, query, keepsGrants);
+        return new Handover(access, seen, object, receiver, query, shareable);
     }
 
     void make(Permissions giver, Transaction.Builder change) {
@@ -59,7 +59,7 @@ record Handover(
         if (old.isOwnedBy(receiver)) {
             return;
         }
-        Rights handed = old.withOwner(receiver).withGrants(keepsGrants ? old.grants() : Map.of());
+        Rights handed = old.withOwner(receiver).withGrants(keepsGrants() ? old.grants() : Map.of());
         runAs(change, object.key(), receiver);
         Rights.put(change, object.key(), handed.withInherited(mustStayClosed(now, old)));
         CatalogQuota.checked(change);
@@ -79,6 +79,18 @@ record Handover(
         }
     }
 
+    private boolean keepsGrants() {
+        return shareable || runsAsItsInvoker(seen, object);
+    }
+
+    /** Such a view gets its owner's rights only inside another view or a model of that owner's. */
+    static boolean runsAsItsInvoker(Snapshot snapshot, Securable object) {
+        return object instanceof Securable.Table table
+                && Tables.view(snapshot, table.name())
+                        .filter(view -> view.decoded().getOwner().isEmpty())
+                        .isPresent();
+    }
+
     /** For the audit log. */
     String summary() {
         return "From " + Rights.of(seen, object.key()).owner().orElse("nobody")
@@ -87,7 +99,7 @@ record Handover(
 
     private Optional<String> droppedGrants() {
         Rights old = Rights.of(seen, object.key());
-        return keepsGrants || old.grants().isEmpty() || old.isOwnedBy(receiver)
+        return keepsGrants() || old.grants().isEmpty() || old.isOwnedBy(receiver)
                 ? Optional.empty()
                 : Optional.of("Dropped the grants to %s, since its former owner could not grant all that it reads"
                         .formatted(String.join(", ", new TreeSet<>(old.grants().keySet()))));
@@ -96,7 +108,9 @@ record Handover(
     /** What the giver should know, once it and all that goes with it have been made. */
     Optional<String> note(Snapshot after) {
         List<String> sentences = new ArrayList<>(droppedGrants().stream().toList());
-        if (query.filter(text -> isClosedToReceiver(text, after)).isPresent()) {
+        boolean lendsNothing = runsAsItsInvoker(seen, object);
+        if (!lendsNothing
+                && query.filter(text -> isClosedToReceiver(text, after)).isPresent()) {
             sentences.add("Its query does not run with the rights of %s; grant what it reads".formatted(receiver));
         }
         if (Rights.of(after, object.key()).inherited()) {
@@ -104,7 +118,9 @@ record Handover(
                     object instanceof Securable.Model
                             ? "What it knows of its sources stays closed to %s; GRANT INSPECT opens that"
                                     .formatted(receiver)
-                            : "Only its owner can read it, until that owner grants on it");
+                            : lendsNothing
+                                    ? "No model, and no view for others, can read it until its owner grants on it"
+                                    : "Only its owner can read it, until that owner grants on it");
         }
         return sentences.isEmpty() ? Optional.empty() : Optional.of(String.join(". ", sentences));
     }
@@ -126,7 +142,7 @@ record Handover(
             return !heir.isAdministrator()
                     && !new SourceRights(heir).sees(model, Provenance.of(now, model), /* owner= */ false);
         }
-        return old.inherited() || !keepsGrants;
+        return old.inherited() || !shareable;
     }
 
     private static void check(Permissions giver, Transaction.Builder change, Securable object, String receiver) {
@@ -158,13 +174,16 @@ record Handover(
             case Securable.Model(String name) ->
                 Models.find(snapshot, name).map(model -> model.definition().trainingSource());
             case Securable.Table table ->
-                Tables.view(snapshot, table.name()).map(Relation.View::decoded).flatMap(Handover::queryOf);
+                Tables.view(snapshot, table.name())
+                        .map(Relation.View::decoded)
+                        .flatMap(view -> queryOf(view, Rights.of(snapshot, object.key())));
             default -> Optional.empty();
         };
     }
 
-    private static Optional<SourceQuery> queryOf(ConnectorViewDefinition view) {
+    private static Optional<SourceQuery> queryOf(ConnectorViewDefinition view, Rights rights) {
         return view.getOwner()
+                .or(rights::owner)
                 .map(definer -> new SourceQuery(
                         view.getOriginalSql(),
                         view.getCatalog().orElse(Readings.OWN_CATALOG),

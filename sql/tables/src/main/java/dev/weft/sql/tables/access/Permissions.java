@@ -15,6 +15,7 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.attached.AttachedCatalog;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.TrainingSchedule;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
@@ -155,7 +156,13 @@ public final class Permissions {
     boolean awaitsItsOwnersWord(Securable object) {
         return object instanceof Securable.Table
                 && Stream.of(snapshot, current)
-                        .anyMatch(at -> Rights.of(at, object.key()).inherited());
+                        .anyMatch(at ->
+                                Rights.of(at, object.key()).inherited() && !Handover.runsAsItsInvoker(at, object));
+    }
+
+    /** Whether it is a model whose past sources a handover has left closed to its owner, and so to this user. */
+    public boolean isLeftOutOf(Model model) {
+        return currentRights(Models.key(model.name())).inherited() && !seesSourceOf(model);
     }
 
     boolean speaksForOwnerOf(Securable object) {
@@ -348,9 +355,10 @@ public final class Permissions {
                         job.id() > Rights.of(snapshot, Models.key(model.name())).since());
     }
 
-    /** Whether the job is this user's, and not that of a dropped user of the same name. */
+    /** Whether the job is this user's, and not that of a dropped user of the same name, or of a schedule that she once set. */
     private boolean started(Job job) {
         return areOf(job.terms().user())
+                && !TrainingSchedule.hasStarted(job)
                 && Accounts.find(current, user)
                         .filter(account -> account.isMeantBy(job.terms().account()))
                         .isPresent();

@@ -68,6 +68,26 @@ final class SourceRights {
                 .isPresent();
     }
 
+    /** Whether the user may read, as any reader must, each of a model's sources that is not a known one or a rebuild of it. */
+    boolean seesAllBeyond(Set<Reading> known, Model model) {
+        List<Reading> others = Provenance.of(snapshot, model).readings().stream()
+                .filter(reading -> known.stream().noneMatch(old -> isRebuildOf(old, reading)))
+                .toList();
+        return others.isEmpty() || sees(model, Provenance.of(others), /* owner= */ false);
+    }
+
+    /** Views that were around the old one count by their names, since a nightly run builds them anew too. */
+    private static boolean isRebuildOf(Reading old, Reading later) {
+        boolean sameSource = old.source().lineage().equals(later.source().lineage())
+                && old.table().equals(later.table());
+        return (sameSource || (old.place().isPresent() && old.place().equals(later.place())))
+                && old.through().stream()
+                        .filter(view -> view.lentAs().isPresent())
+                        .allMatch(view -> later.through().stream()
+                                .map(Reading.View::lentAs)
+                                .anyMatch(view.lentAs()::equals));
+    }
+
     private static boolean isOpen(Reading reading, Set<Reading> open) {
         return isAmong(reading, open) && !reading.source().equals(SourceId.NOTHING);
     }

@@ -401,6 +401,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
                                 || access.permissions(owner, scope).isAdministrator()),
                 "lend the rights of %s to the view %s, which has SECURITY INVOKER and which another user can replace"
                         .formatted(lender.user(), view));
+        require(
+                !Rights.of(scope.snapshot(), Tables.key(view)).inherited(),
+                "lend the rights of %s to the view %s, which has SECURITY INVOKER, before its new owner has granted on it"
+                        .formatted(lender.user(), view));
     }
 
     private static boolean seesSource(Permissions permissions, SchemaTableName table) {

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * @param contentSince in formats before 4, the revision from which it had held what it held. Only their migration reads it
  * @param identity of a table or a view
  * @param inherited whether a handover would have opened something, which therefore stays closed. For a view that is its rows, to all but
- *     its owner, until she grants on it or replaces it. For a model it is what it knows of past sources, to its owner, until she is granted
+ *     its owner, until she grants on it or replaces it; with {@code SECURITY INVOKER}, only through other views and models. For a model it is what it knows of past sources, to its owner, until she is granted
  *     {@link Privilege#INSPECT}
  * @param opened for each grantee of {@link Privilege#INSPECT}, the marks of the sources that the grant covers
  */
@@ -190,11 +190,17 @@ public record Rights(
     }
 
     /** Does as {@link #claim} does, except that a replaced object counts as a new one, which only its grants pass on to. */
-    public static void claimAfresh(Transaction.Builder change, String object, String maker, Snapshot seen) {
+    public static void claimAfresh(
+            Transaction.Builder change, String object, String maker, Snapshot seen, boolean inherited) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         Rights old = of(change.snapshot(), object);
         change.requireUnchanged(key(object))
-                .put(key(object), fresh(maker, seen).withGrants(old.grants).withOpened(old.opened));
+                .put(
+                        key(object),
+                        fresh(maker, seen)
+                                .withGrants(old.grants)
+                                .withOpened(old.opened)
+                                .withInherited(inherited));
     }
 
     /**
