@@ -13,10 +13,10 @@ logs=$build/test-logs
 # names, so the same classes share a cluster in the same order in every run. An acceptance test that is named here is a part by itself.
 # The parts that are named here start first, and are listed from the longest on. The others take under a minute.
 long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCatalogsTest AttachedSourcesTest StoreFaultsTest ChangingModelsTest acceptance-lake acceptance-feed acceptance-models PromisesTest
-    cluster OperatorTest LoadTest GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-programs acceptance-security
+    cluster OperatorTest LoadTest GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-programs acceptance-security ModelContentsTest
     acceptance-analysts testing-simulation DurabilityTest acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest
     OtherPeoplesFilesTest acceptance-documents StuckWorkTest ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest
-    SickAndAbsentNodesTest SearchTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
+    SickAndAbsentNodesTest TeamsTest SearchTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
     MillionFilesTest UpkeepTest MountedDiskTest BadDayTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than about fifteen seconds, and the acceptance and fuzz modules.
