@@ -96,7 +96,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     NodeSettings.Builder settings(int number) {
-        return NodeSettings.builder(directory(number), gateways, ports.first() + number)
+        return NodeSettings.builder(directory(number), gateways, address(number).port())
                 .secret(SECRET)
                 .encrypt(true);
     }

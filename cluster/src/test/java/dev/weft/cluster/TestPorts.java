@@ -4,17 +4,18 @@ import dev.weft.cluster.rpc.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
- * Eight consecutive base ports for nodes under test, below the range that the system gives to outgoing connections. They are
+ * Ten consecutive base ports for nodes under test, below the range that the system gives to outgoing connections. They are
  * claimed by listening on a port that such nodes do not use, so no other test takes them while their nodes are stopped.
  */
 public final class TestPorts implements AutoCloseable {
     private static final int FIRST = Integer.getInteger("weft.test.first-port", 21_000);
-    private static final int WIDTH = 8;
-    private static final int RANGES = 25;
+    private static final int WIDTH = 10;
+    private static final int RANGES = 20;
     private static int next = ThreadLocalRandom.current().nextInt(RANGES);
 
     private final int first;
@@ -48,7 +49,7 @@ public final class TestPorts implements AutoCloseable {
     }
 
     public Address address(int number) {
-        return new Address("127.0.0.1", first + number);
+        return new Address("127.0.0.1", first + Objects.checkIndex(number, WIDTH));
     }
 
     @Override
