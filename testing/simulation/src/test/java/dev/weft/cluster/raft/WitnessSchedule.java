@@ -1,8 +1,10 @@
 package dev.weft.cluster.raft;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Quorum.Word;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -262,20 +264,34 @@ final class WitnessSchedule {
         boolean forked = !all(one -> all(other -> !one.memory.log.forksFrom(other.memory.log.lastEntry())));
         boolean witnessesRemember = all(one -> new Quorum(world.voters, one.panels())
                 .seats().stream().allMatch(seat -> world.worker(seat).seat().equals(seat)));
-        boolean nobodyHasAll =
-                all(one -> !world.workers.stream().map(ModelWorker::lastSeen).allMatch(one.memory.log::covers));
-        if (mostHaveForgotten && (forked || nobodyHasAll)) {
+        boolean witnessesRefuseAll = all(one -> !couldBeElected(one));
+        if (mostHaveForgotten && (forked || witnessesRefuseAll)) {
             return true;
         }
         // The holders of a false branch have dropped it, so to the witnesses that saw it all gateways seem to have
         // forgotten.
         if (!forked
-                && nobodyHasAll
+                && witnessesRefuseAll
                 && world.events.containsKey("resumed as a leader")
                 && world.events.containsKey("dropped its unconfirmed entries")) {
             return !all(one -> !one.memory.log.holds(world.confirmed.getLast().id()));
         }
         return forked && (!witnessesRemember || lapses.size() > 1 || !all(this::witnessesAgreeOn));
+    }
+
+    /** Gateways that rejoin wait for the newest log. What a minority of its seats or a retired witness has seen excuses no stop. */
+    private boolean couldBeElected(ModelGateway gateway) {
+        ModelLog log = gateway.memory.log;
+        Quorum quorum = new Quorum(world.voters, gateway.panels());
+        boolean newest = all(other -> log.covers(other.memory.log.lastEntry()));
+        return newest
+                && quorum.isMet(world.voters.all(), Maps.asMap(quorum.seats(), seat -> {
+                    ModelWorker worker = world.worker(seat);
+                    if (!worker.seat().equals(seat)) {
+                        return Word.VACANT;
+                    }
+                    return log.covers(worker.lastSeen()) ? Word.AGREES : Word.OBJECTS;
+                }));
     }
 
     private boolean witnessesAgreeOn(ModelGateway gateway) {

@@ -72,6 +72,13 @@ final class WitnessSimulationTest {
                 223, Plant.VOTES_OF_FORKED_LOGS_COUNT, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
     }
 
+    /** Witnesses name the end of a false branch that its holders have dropped, which may have been confirmed for all that anyone knows. */
+    @ParameterizedTest
+    @CsvSource({"5486", "34676", "37963", "39535"})
+    void aRecoveryEndsTheStopAfterADroppedBranch(long seed) {
+        assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).containsKey("recovered");
+    }
+
     /** Searches of 70,000 once stopped in these states. A few witnesses had seen more than the rest, or a candidate knew that its branch was committed. */
     @Test
     void twoBranchesNeedNoOperator() {
