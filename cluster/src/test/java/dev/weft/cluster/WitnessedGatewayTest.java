@@ -55,6 +55,7 @@ final class WitnessedGatewayTest {
                 .as("a commit")
                 .isFalse();
         assertThatThrownBy(cluster.catalog(leader)::snapshot)
+                .hasMessageContaining("or of their witnesses")
                 .hasMessageContaining(
                         "%s, %s, which witness the commits, are absent", cluster.address(3), cluster.address(4));
 

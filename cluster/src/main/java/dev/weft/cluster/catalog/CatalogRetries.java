@@ -14,7 +14,8 @@ public final class CatalogRetries {
     /** How long a call waits for disks that are slow. One that takes longer counts as failed. */
     public static final Duration SLOW_DISK_PATIENCE = Duration.ofSeconds(30);
 
-    public static final String NO_MAJORITY = "The catalog is unavailable, because no majority of the gateways answers";
+    public static final String NO_MAJORITY =
+            "The catalog is unavailable, because no majority of the gateways, or of their witnesses, answers";
 
     private static final Duration PAUSE = Duration.ofMillis(40);
 

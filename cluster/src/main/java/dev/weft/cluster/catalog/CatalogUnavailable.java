@@ -19,7 +19,7 @@ public sealed class CatalogUnavailable extends ClusterException {
     public static final class DuringCommit extends CatalogUnavailable {
         DuringCommit(CatalogUnavailable outage) {
             super(
-                    "The statement may or may not have taken effect: no majority of the gateways answered in time",
+                    "The statement may or may not have taken effect: no majority of the gateways, or of their witnesses, answered in time",
                     outage);
         }
     }

@@ -65,7 +65,7 @@ public record Quorum(Voters voters, List<Panel> panels) {
         }
         boolean allGateways = gateways.containsAll(voters.all());
         if (panel.binds()) {
-            // Everyone who can remember anything has been heard, so to wait would be to stop for good.
+            // No seat is left that could object, so to wait would be to stop for good.
             return allGateways && allSay(panel, words, Word.AGREES, Word.VACANT);
         }
         boolean enough = !panel.isSixthVoteBeside(voters)

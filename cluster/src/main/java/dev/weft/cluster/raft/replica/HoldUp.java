@@ -55,7 +55,7 @@ public final class HoldUp {
     /** @param absent the gateways and witnesses that have not answered */
     void byKnowledgeOf(Collection<Seat> witnesses, Collection<Address> absent) {
         noteConflict(
-                "the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back"
+                "the workers at %s have witnessed a change that these gateways lack, so one was resumed from a snapshot or put back. If there are newer disks, stop all gateways and put those back"
                         .formatted(names(witnesses.stream().map(Seat::address))),
                 absent);
     }

@@ -27,6 +27,14 @@ final class HoldUpTest {
     }
 
     @Test
+    void gatewaysThatLackAChangeAreToldOfTheirNewerDisksBeforeARecovery() {
+        for (List<Address> absent : List.of(List.<Address>of(), List.of(at("b")))) {
+            holdUp.byKnowledgeOf(List.of(seat("a")), absent);
+            assertThat(error()).containsSubsequence("newer disks", "'weft recover'");
+        }
+    }
+
+    @Test
     void aSilentWitnessIsNotAwaitedIfItsPanelHasAMajority() {
         var before = new Panel(1, Set.of(seat("a"), seat("b"), seat("c")), Set.of());
         var after = new Panel(1, Set.of(seat("c"), seat("d"), seat("e")), Set.of());

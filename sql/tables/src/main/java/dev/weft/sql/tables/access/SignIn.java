@@ -15,7 +15,7 @@ public enum SignIn {
     PROVISIONAL;
 
     static final String CANNOT_BE_CHECKED =
-            "The password cannot be checked, because no majority of the gateways answers;"
+            "The password cannot be checked, because no majority of the gateways, or of their witnesses, answers;"
                     + " nothing was changed, and the statement can be retried";
 
     /**

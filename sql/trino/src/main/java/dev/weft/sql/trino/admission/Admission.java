@@ -12,6 +12,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.FairQueue;
@@ -92,7 +93,7 @@ public final class Admission {
     private static final int REMEMBERED_ROUNDS = 10 * ROUNDS_A_SECOND;
 
     private static final String NO_MAJORITY =
-            "The catalog is unavailable, because no majority of the gateways answers; nothing was changed, and the statement can be retried";
+            CatalogRetries.NO_MAJORITY + "; nothing was changed, and the statement can be retried";
 
     private final Map<Lane, FairQueue> lanes = new EnumMap<>(Lane.class);
     private final UserShares shares = new UserShares(System::nanoTime);
