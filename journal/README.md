@@ -120,7 +120,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The fixes since 377fade0](the-fixes-since-377fade0.md) | How many bugs were fixed, which remain, what was tried for each, and what it cost |
 | [An account of the fixes](the-fixes.md) | The same for the fixes after ad0d0f4c |
 | [Wrong by default](wrong-by-default.md) | The wrong results of default settings: what is left, what was checked, and what it cost |
-| [Losses without a fix](losses-without-a-fix.md) | The argument that the last two losses cannot be mended, and how much of it a second reader accepted |
+| [Losses without a fix](losses-without-a-fix.md) | The arguments that the last losses cannot be mended, and which of them other readers accepted |
 | [The bugs](bugs/README.md) | One file for each bug: how it showed, its cause, its fix and its test |
 | [The promises](promises.md) | The frozen list of what Weft promises |
 | [What had been admitted](admitted-faults.md) | What became of each fault that the documents admitted before the fixes |

@@ -177,7 +177,7 @@ That includes the only gateway beside four workers, or beside three of which two
 2. **Starting.** Once all gateways are up, a start goes on without any one worker, unless that is the only one.
 3. **One gateway** and **replacing**, as at the top.
 
-Each argument gives two runs that are the same in every bit to the nodes that must answer. In one they have missed a confirmed change, and in the other a premise demands that they serve. Nobody else has checked this table yet.
+Each argument gives two runs that are the same in every bit to the nodes that must answer. In one they have missed a confirmed change, and in the other a premise demands that they serve. [The sixth reading](#the-sixth-reading) checks this table, and rejects four of its rows in whole or in part.
 
 | Shape and fault | The two runs | Verdict |
 |---|---|---|
@@ -191,3 +191,23 @@ Each argument gives two runs that are the same in every bit to the nodes that mu
 | Most gateways forget, and all witnesses that saw the change are wiped | No disk has a trace of the change. By *replacing*, a cluster whose witnesses were wiped goes on | No fix |
 | The only gateway's later changes | They go with their only copy | No fix. It stops |
 | The store's old disks return together | Each holder's disk is replaced in turn, a write is confirmed as *replacing* demands, and all the old disks are put back. Its bytes are then on no running machine | No rule can read them, and none can refuse the write, since a cluster whose disks really died is the same until then. Reads fail, and name the folders that have them |
+
+## The sixth reading
+
+By someone who had written none of the above. **Six rows are accepted, and four have a fix in some shape. None of those fixes is built or simulated.**
+
+*Serving* needs the clause that it had at the top, "also after a gateway has been paused". Without that, nodes that were cut off could refuse a gateway that had been silent, and the first row would have a fix by leases.
+With it, the premise is what users are promised. *Starting* is no such promise, but a choice: a start already waits for every gateway, and a stop costs only time.
+
+| Row | Verdict |
+|---|---|
+| One or three gateways, at most two workers, a resume | **Accepted.** Both sides must serve, and they share only the resumed gateway |
+| Five gateways without workers, a resume | **Accepted.** To outlast any two is what five gateways are for |
+| Five gateways, one or two workers, two resumes | **Accepted for one worker,** where any four of six must serve, and two such sets share only two. **Rejected for two.** The argument takes for granted that only one is a witness. Let both be, and count five of seven. That serves without any gateway and any worker, and without any two gateways. Two such sets share three nodes, so two may be resumed. The price is a stop without two gateways and either worker, or without one gateway and both |
+| At most one worker, most gateways on old disks | **Accepted.** The change must be confirmed without that worker, and then nobody who answers has it |
+| Two workers, most gateways on old disks | **Rejected.** The row names the fix itself: each commit reaches one of the two, and a cold start hears both. Any gateway and any worker may still fail together, and an empty worker at a dead one's address ends the stop, as it does for a dead gateway. Only *starting* forbids that. This is the usual cluster of five, so it is the fix to build first |
+| Copies from a time with fewer than three workers, or such a time since | **Accepted,** as far as the rows are to which it leads. A copy cannot name workers that came later |
+| Gateways and one of three witnesses forget together | **Accepted for three workers. Rejected for more,** as the row nearly says. All but one of four or five seats keeps the premises, and outlasts one or two such witnesses. Its price is a stop that fewer than most of the witnesses can cause |
+| Most gateways forget, and all witnesses that saw the change are wiped | **Accepted if no disk has a trace. Rejected if the seats were replaced in turn.** The newcomers have then witnessed later entries, but under their own tokens, so each answers *vacant*. Gateways on old disks are stopped by `Hearing`. Gateways that are all resumed answer from their past until an `Onlooker` speaks, which a running worker does twice a second. `ResumedGatewayTest` now shows that. Workers that have exchanged addresses give the same answer. The fix is that a vacant place says what it has witnessed since, and objects if the log lacks that. It must not count what a node of another cluster has seen |
+| The only gateway's later changes | **Accepted.** A witness that kept the content would be a second gateway |
+| The store's old disks return together | **Accepted.** Wherever the write is put, that disk may be among those that are taken away, and no sign tells the stand-ins from true replacements before then. More copies do not help. The read fails and names the folders, so no answer is wrong |

@@ -213,3 +213,19 @@ The last column leaves out the recoveries after all workers were lost. The jury'
 Now it looks just like gateways that have all forgotten a confirmed change, so the stop is right. The referee had excused a split only between gateways. It now excuses this one too, if a gateway still has all that was confirmed, and demands that a recovery ends it.
 
 Under a binding panel, 12,000 schedules no longer showed that a forked voter must not count. Beside a sixth vote 224 did, so the rule stays. Four seeds that had once reached rare states no longer do, and those states are now written out in tests.
+
+### What someone else tried
+
+**Real processes.** Clusters of 3+3 and 1+4 were made by 45dc9e81, killed under writes, and started by the new release without one worker. Then most witnesses were killed, and came back empty. A witness died, and among three gateways one of those was wiped with it.
+All gateways were put back to their folders from before the upgrade beside a dead witness, then emptied, and then given their newer disks. Last, most witnesses were killed and `weft recover` was run. None of the 292 and 200 confirmed changes was lost, and each stop named its cause and ended with it.
+`weft found` refused a running cluster, one empty gateway of three, and empty gateways beside old workers. [Two messages misled](bugs/gateways-on-old-disks-were-advised-only-to-recover.md).
+
+**Reading** found that *vacant* says too little: the node at that place may have witnessed later entries under another token. [The sixth reading](losses-without-a-fix.md#the-sixth-reading) has that case.
+A gateway that is stopped at its start still refuses connections, and gives its reason only in its log.
+
+**The replaced tests** are as strict as before, under the new rule. The two that demanded service without witnesses now demand the stop, its reason and three ways to end it, and restarts in turn without one witness. The removal that needs a majority of the nodes moved to a cluster without a jury.
+The four seeds that became written-out states now test `Quorum.counts` and `Survivors` alone, which is narrower, but no seed reaches those states any more. One new test started ten nodes in a range of eight ports, and so failed beside its neighbour. The ranges now have ten.
+
+**The referee's new excuse** is right for its four schedules. In each, enough witnesses name a lost entry, or are vacant, that it might have been confirmed. So these are stops that 45dc9e81 ended by itself, and the ordinary schedules do not pass by its rules.
+But the excuse was too wide: one retired worker that had seen a false branch would have excused any stop. It now holds only if the witnesses deny the newest log its quorum, also where most gateways have forgotten, and the four seeds are a test.
+Our first try asked whether *any* log had a quorum, and failed one schedule of 10,000 (seed 7309). That log's gateway was rejoining, and rightly waited for a newer one. The rule as it stands passes 20,000.

@@ -154,6 +154,32 @@ final class ResumedGatewayTest {
                         .anyMatch(answer -> answer.contains("have witnessed a change that these gateways lack")));
     }
 
+    /** Since the snapshots each witness was replaced in turn, and the newcomers at their places have seen a later entry. */
+    @Test
+    @KnownBug(value = "gateway-resumed-from-memory-forgets-commits", failsWith = "the gateways' past")
+    void allGatewaysThatAreResumedHearThoseWhoTookTheirWitnessesPlaces() {
+        start(3);
+        EntryId forgotten = LogEntries.idOf(entryAfter(awaitHeartbeat()));
+        cutOff.addAll(living.stream().map(Member::address).toList());
+        for (Member worker : living) {
+            nodes.remove(worker.address());
+            new WitnessSeat(root.resolve(worker.id() + "-new"), () -> "new").serve(connect(worker.address()));
+        }
+        PanelCaller caller = callerOfWitnesses();
+        caller.enrol(living)
+                .forEach((worker, enrolment) -> caller.record(
+                        new Panel.Seat(worker.id(), worker.address(), enrolment.token()), EntryId.NONE, forgotten));
+        living = List.of();
+        cutOff.clear();
+        await(
+                "a gateway's reason",
+                () -> catalogs.keySet().stream()
+                        .map(this::read)
+                        .peek(answer ->
+                                assertThat(answer).as("the gateways' past").isNotEqualTo("old"))
+                        .anyMatch(answer -> answer.contains("have witnessed a change that these gateways lack")));
+    }
+
     @Test
     void aSickWitnessHandsItsSeatToASpareWorker() {
         start(4);
