@@ -338,6 +338,40 @@ final class VerdictsTest {
         assertThat(outcome.toString().contains("x: may be derived")).isEqualTo(!published);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        c.x FROM clean c JOIN dated n ON n.id = c.id WHERE n.day = DATE '2026-01-0%d'                                    | 1
+        c.x FROM clean c JOIN dated n ON n.id = c.id WHERE CAST(n.day AS varchar) = '2026-01-0%d'                        | 1
+        (SELECT avg(x) FROM dated WHERE id / 9 = n.id / 9 AND day < TIMESTAMP '2026-01-0%d 12:00') FROM nights n         | 1
+        c.x FROM clean c JOIN nights n ON n.id = c.id WHERE n.id BETWEEN %1$d AND %1$d + 1000                            | 300""")
+    void aWindowThatSlidesOverAJoinedTableChangesNothing(String rest, int step) {
+        train("holdout = 0.3", "id, x, y");
+        createDated();
+        String refit = "ALTER MODEL judged REFIT AS SELECT * FROM (SELECT n.id, n.y, n.x, %s) t(id, y, x, f)";
+        sql.run(refit.formatted(rest.formatted(step)));
+        sql.execute("ALTER MODEL judged PUBLISH");
+        assertThat(row(sql, refit.formatted(rest.formatted(2 * step))))
+                .containsEntry("changes", List.of())
+                .containsEntry("published", true);
+    }
+
+    @Test
+    void twoJoinsThatDifferOnlyInTheirDatesAreToldApart() {
+        train("holdout = 0.3", "id, x, y");
+        createDated();
+        String refit = """
+                ALTER MODEL judged REFIT AS SELECT n.id, n.x, %s.x AS f, n.y FROM nights n
+                LEFT JOIN dated a ON a.id = n.id AND a.day = DATE '2026-01-01'
+                LEFT JOIN dated b ON b.id = n.id AND b.day = DATE '2026-01-02'""";
+        sql.run(refit.formatted("a"));
+        assertThat(row(sql, refit.formatted("b")).toString()).contains("f: starts afresh");
+    }
+
+    private static void createDated() {
+        sql.execute(
+                "CREATE TABLE IF NOT EXISTS dated AS SELECT *, date_add('day', id % 2, DATE '2026-01-01') AS day FROM clean");
+    }
+
     @Test
     void aLabelFromElsewhereIsListed() {
         train("holdout = 0.3", "id, x, y");

@@ -2,6 +2,7 @@ package dev.weft.sql.models.statement;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
@@ -19,6 +20,7 @@ import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -83,7 +85,11 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     /** @param rest columns that are alike in both. Values that have only changed places are other values too, so they are hashed with these */
     private record Values(Side before, Side after, List<String> rest) {
         String withRest(List<String> columns) {
-            return Stream.concat(columns.stream(), rest.stream())
+            return fields(Stream.concat(columns.stream(), rest.stream()).toList());
+        }
+
+        String fields(List<String> columns) {
+            return columns.stream()
                     .map(name -> "TRY_CAST(%s AS %s)"
                             .formatted(
                                     SourceStatements.quoted(name), commonType(before.typeOf(name), after.typeOf(name))))
@@ -92,7 +98,7 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     }
 
     /**
-     * It takes a scan of each query, if any formula differs, and up to three if any origin does.
+     * It takes a scan of each query, if any formula differs, and up to four if any origin does.
      *
      * @param trainedOn stands in for the old query's tables, if that no longer runs on today's, or its views have come to mean something else
      * @param columns all that the model reads of the old query
@@ -132,7 +138,11 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
                 before.get(),
                 after,
                 alike.stream().limit(COLUMNS_THAT_TELL_ROWS_APART).toList());
-        return ofFormulas(values, suspects, moved, today.isPresent()).and(ofOrigins(values, moved, today.isPresent()));
+        List<String> key = id.filter(name -> alike.contains(name) || moved.contains(name))
+                .map(List::of)
+                .orElse(values.rest);
+        return ofFormulas(values, suspects, moved, today.isPresent())
+                .and(ofOrigins(values, moved, key, today.isPresent()));
     }
 
     private static boolean readsAView(InternalQueries.Description description) {
@@ -163,13 +173,15 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     /**
      * Judges the columns that have their old formulas, but over other tables or another join. A copy of a table, or a join that is only
      * written otherwise, gives rows that the old query has too. Other values in the same rows of the same tables are another column.
+     *
+     * @param key the columns by which a row may be known again in the other query, if any
      */
-    private Outcome ofOrigins(Values values, List<String> moved, boolean atOneTime) {
+    private Outcome ofOrigins(Values values, List<String> moved, List<String> key, boolean atOneTime) {
         if (moved.isEmpty()) {
             return Outcome.ALIKE;
         }
         return SourceFailures.unlessUnreadable(queries, () -> {
-                    if (oneHasTheOthersRows(values, moved)) {
+                    if (oneHasTheOthersRows(values, moved) || agreeWhereTheyOverlap(values, moved, key)) {
                         return Outcome.ALIKE;
                     }
                     if (values.rest.isEmpty()
@@ -189,10 +201,8 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     /** Whether the queries have the same rows, or by a sample of the lowest hashes, one has all of the other's. */
     private boolean oneHasTheOthersRows(Values values, List<String> columns) {
         String row = values.withRest(columns);
-        List<String> summary = List.of(
-                Derivations.checksumOfRows(row),
-                "min(from_big_endian_64(xxhash64(to_big_endian_64(%s))), %d)"
-                        .formatted(Derivations.hashOfRow(row), SAMPLED_ROWS));
+        List<String> summary =
+                List.of(Derivations.checksumOfRows(row), "min(%s, %d)".formatted(rankOf(row), SAMPLED_ROWS));
         List<Object> were = row(values.before, summary);
         List<Object> are = row(values.after, summary);
         if (!(were.getLast() instanceof List<?> earlier && are.getLast() instanceof List<?> later)) {
@@ -205,6 +215,34 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
                 || (Math.min(ours.elementSet().size(), theirs.elementSet().size()) >= COMMON_ROWS_MIN
                         && (Multisets.containsOccurrences(ours, theirs)
                                 || Multisets.containsOccurrences(theirs, ours)));
+    }
+
+    /** Whether, by a sample, the keys that both queries have come with the same rows in both, as in a window that has slid. */
+    private boolean agreeWhereTheyOverlap(Values values, List<String> columns, List<String> key) {
+        if (key.isEmpty()) {
+            return false;
+        }
+        String rank = rankOf(values.fields(key));
+        List<String> sample = List.of(
+                "min(%s, %d)".formatted(rank, SAMPLED_ROWS),
+                "min_by(%s, %s, %d)".formatted(Derivations.hashOfRow(values.withRest(columns)), rank, SAMPLED_ROWS));
+        var overlap = Maps.difference(rowsByKey(row(values.before, sample)), rowsByKey(row(values.after, sample)));
+        return overlap.entriesDiffering().isEmpty() && overlap.entriesInCommon().size() >= COMMON_ROWS_MIN;
+    }
+
+    /** @param sample the ranks of the lowest keys, and in the same order the hashes of their rows */
+    private static Map<Object, Multiset<Object>> rowsByKey(List<Object> sample) {
+        Map<Object, Multiset<Object>> byKey = new HashMap<>();
+        if (sample.getFirst() instanceof List<?> keys && sample.getLast() instanceof List<?> rows) {
+            for (int at = 0; at < keys.size() && (Long) keys.get(at) < endOf(keys); at++) {
+                byKey.computeIfAbsent(keys.get(at), _ -> HashMultiset.create()).add(rows.get(at));
+            }
+        }
+        return byKey;
+    }
+
+    private static String rankOf(String fields) {
+        return "from_big_endian_64(xxhash64(to_big_endian_64(%s)))".formatted(Derivations.hashOfRow(fields));
     }
 
     /** A sample has all of its query's rows whose hashes are lower than this. */

@@ -1,16 +1,23 @@
 package dev.weft.sql.trino.plan;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import io.airlift.slice.Slice;
 import io.trino.metadata.GlobalFunctionCatalog;
 import io.trino.metadata.TableHandle;
 import io.trino.operator.scalar.TryCastFunction;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.function.CatalogSchemaFunctionName;
 import io.trino.spi.function.OperatorType;
+import io.trino.spi.type.DateType;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.VarcharType;
 import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Coalesce;
@@ -47,6 +54,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -57,6 +65,7 @@ import java.util.stream.Stream;
 public final class FormulasOfColumns {
     private static final String GENERATED = "generated";
     private static final int COMBINATIONS_MAX = 64;
+    private static final Pattern DATE_AS_TEXT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
     /** Their results depend on their types, also where their arguments were only widened. */
     private static final Set<CatalogSchemaFunctionName> TYPED_CALLS = Set.of(
@@ -69,6 +78,9 @@ public final class FormulasOfColumns {
     private final Predicate<Expression> isMarked;
     private final Set<Set<Expression>> joinKeys = new HashSet<>();
     private final Map<Symbol, String> origins = new HashMap<>();
+
+    /** A nightly script writes new dates into its conditions, which choose other rows and leave the columns' meaning. */
+    private boolean ignoresDates;
 
     /** @param isMarked gives the operations that it picks another digest, and so all columns that are computed from them */
     public FormulasOfColumns(
@@ -89,19 +101,21 @@ public final class FormulasOfColumns {
     /** Does as {@link #of} does, but tells columns of one name apart by their tables and by how those are joined, and made-up ones by their positions. */
     public List<Set<String>> withOrigins(PlanNode plan, Function<TableHandle, String> tableNames) {
         follow(plan);
+        ignoresDates = true;
+        Multiset<Object> uses = HashMultiset.create();
         JoinConditions.of(plan).forEach((source, conditions) -> {
             List<String> joinedBy = sorted(conditions.stream()
                     .flatMap(condition -> of(condition, 0).stream())
                     .toList());
+            String table = source instanceof TableScanNode scan ? tableNames.apply(scan.getTable()) : "";
+            // Two joins with one table may differ only in their dates, as for this week and the last.
+            int use = joinedBy.isEmpty() ? 0 : uses.add(List.of(table, joinedBy), 1);
             List<Symbol> columns = JoinConditions.madeBy(source);
             for (int position = 0; position < columns.size(); position++) {
-                origins.put(
-                        columns.get(position),
-                        digest(
-                                source instanceof TableScanNode scan ? tableNames.apply(scan.getTable()) : position,
-                                joinedBy));
+                origins.put(columns.get(position), digest(table.isEmpty() ? position : table, joinedBy, use));
             }
         });
+        ignoresDates = false;
         formulas.clear();
         return of(plan);
     }
@@ -185,6 +199,7 @@ public final class FormulasOfColumns {
     private Set<String> of(Expression expression, int depth) {
         return switch (expression) {
             case Reference reference -> of(Symbol.from(reference));
+            case Constant constant when ignoresDates && isADate(constant) -> Set.of("date");
             case Cast cast
             when coercion.canCoerce(cast.expression().type(), cast.type()) -> of(cast.expression(), depth);
             // A join's USING makes one of these.
@@ -205,6 +220,16 @@ public final class FormulasOfColumns {
                 yield of(lambda.body(), depth + 1);
             }
             default -> ofOperation(expression, depth);
+        };
+    }
+
+    private static boolean isADate(Constant constant) {
+        return switch (constant.type()) {
+            case DateType _, TimestampType _, TimestampWithTimeZoneType _ -> true;
+            case VarcharType _ ->
+                constant.value() instanceof Slice text
+                        && DATE_AS_TEXT.matcher(text.toStringUtf8()).lookingAt();
+            default -> false;
         };
     }
 
