@@ -36,6 +36,8 @@ public final class ScanResult implements AutoCloseable {
     private static final Duration SEAL_TIMEOUT = Duration.ofMinutes(10);
     private static final int NODES_ASKED_AT_ONCE = 8;
 
+    private static final Set<String> OPEN_SURVEYS = ConcurrentHashMap.newKeySet();
+
     private final ClusterNode node;
     private final String scan;
     private final Map<String, Long> rowsByNode;
@@ -48,13 +50,21 @@ public final class ScanResult implements AutoCloseable {
 
     /** @param handOver returns how much each node has been handed */
     static ScanResult of(ClusterNode node, SourceScan.Task task, Function<SourceScan, Map<String, Long>> handOver) {
-        SourceScan scan = new SourceScan(UUID.randomUUID().toString(), task);
+        SourceScan scan =
+                new SourceScan(UUID.randomUUID().toString(), node.self().id(), task);
+        if (task instanceof SourceScan.Survey) {
+            OPEN_SURVEYS.add(scan.id());
+        }
         try {
             return new ScanResult(node, scan.id(), handOver.apply(scan));
         } catch (RuntimeException e) {
             drop(node, scan.id(), node.membership().alive());
             throw e;
         }
+    }
+
+    static boolean isOpenSurvey(String scan) {
+        return OPEN_SURVEYS.contains(scan);
     }
 
     /** Hands over each node's id and report, one at a time and in any order. */
@@ -118,7 +128,8 @@ public final class ScanResult implements AutoCloseable {
                         .call(
                                 member,
                                 SourceScanner.LOAD,
-                                new SourceScanner.LoadRequest(new SourceScan(scan, task), file),
+                                new SourceScanner.LoadRequest(
+                                        new SourceScan(scan, node.self().id(), task), file),
                                 SEAL_TIMEOUT)) {
                     unreadable.add(file);
                 }
@@ -245,6 +256,7 @@ public final class ScanResult implements AutoCloseable {
     }
 
     private static void drop(ClusterNode node, String scan, List<Member> members) {
+        OPEN_SURVEYS.remove(scan);
         for (Member member : members) {
             Thread.startVirtualThread(() -> {
                 try {

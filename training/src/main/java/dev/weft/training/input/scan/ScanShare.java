@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ScanShare implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 20;
 
+    final String gateway;
     final ScanCollector collector;
     final Shelves shelves;
 
@@ -25,7 +26,8 @@ final class ScanShare implements AutoCloseable {
 
     volatile long usedAtNanos = System.nanoTime();
 
-    ScanShare(ScanCollector collector, Shelves shelves) {
+    ScanShare(String gateway, ScanCollector collector, Shelves shelves) {
+        this.gateway = gateway;
         this.collector = collector;
         this.shelves = shelves;
     }

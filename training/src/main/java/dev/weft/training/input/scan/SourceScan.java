@@ -19,8 +19,9 @@ import java.util.Set;
  * What every node of a scan is told.
  *
  * @param id unguessable, and new for every attempt
+ * @param gateway the id of the member that will ask for the result
  */
-public record SourceScan(String id, Task task) {
+public record SourceScan(String id, String gateway, Task task) {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
     @JsonSubTypes({
         @Type(Survey.class),

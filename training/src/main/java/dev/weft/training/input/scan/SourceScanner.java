@@ -3,9 +3,11 @@ package dev.weft.training.input.scan;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
+import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.RpcMessage;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -41,6 +43,10 @@ public final class SourceScanner {
 
     static final Endpoint<String, Void> DROP = new Endpoint<>("feed.drop", String.class, Void.class);
 
+    private static final Endpoint<String, Boolean> IS_OPEN =
+            new Endpoint<>("feed.is-open", String.class, Boolean.class);
+    private static final Duration IS_OPEN_TIMEOUT = Duration.ofSeconds(2);
+
     /**
      * How long an unused scan is kept. A gateway that dies cannot drop its scans, but a live one may wait this long for
      * its slowest node.
@@ -70,6 +76,7 @@ public final class SourceScanner {
 
     record LoadRequest(SourceScan scan, FileRef file) {}
 
+    private final ClusterNode node;
     private final Store store;
     private final Scorers scorers;
     private final Path scratch;
@@ -85,10 +92,13 @@ public final class SourceScanner {
     private final Cache<String, Boolean> dropped =
             CacheBuilder.newBuilder().maximumSize(16 * SCANS_MAX).build();
 
-    public SourceScanner(Rpc rpc, Store store, Scorers scorers, Path scratch) {
+    public SourceScanner(ClusterNode node, Store store, Scorers scorers, Path scratch) {
+        this.node = node;
         this.scorers = scorers;
         this.store = store;
         this.scratch = scratch;
+        Rpc rpc = node.rpc();
+        rpc.handle(IS_OPEN, ScanResult::isOpenSurvey);
         rpc.handleWithBytes(REPORT, request -> new RpcMessage<>(null, ByteBuffer.wrap(report(request.value()))));
         rpc.handleWithBytes(
                 PIECE,
@@ -114,8 +124,7 @@ public final class SourceScanner {
                                                 bytes)
                                         .ref()));
         rpc.handle(DROP, scan -> {
-            dropped.put(scan, true);
-            shares.invalidate(scan);
+            drop(scan);
             return null;
         });
     }
@@ -127,10 +136,38 @@ public final class SourceScanner {
     }
 
     private ScanShare begin(SourceScan scan) {
+        if (scan.task() instanceof SourceScan.Survey && shares.getIfPresent(scan.id()) == null) {
+            dropAbandonedSurveys();
+        }
         return shares.asMap().computeIfAbsent(scan.id(), _ -> {
             var shelves = new Shelves(scratch);
-            return new ScanShare(collector(scan, shelves), shelves);
+            return new ScanShare(scan.gateway(), collector(scan, shelves), shelves);
         });
+    }
+
+    /** A survey whose gateway has died would keep its {@link SurveyMemory} from the same statement, sent again. */
+    private void dropAbandonedSurveys() {
+        shares.asMap().forEach((scan, share) -> {
+            if (share.collector instanceof SurveyCollector && !isAwaited(scan, share.gateway)) {
+                drop(scan);
+            }
+        });
+    }
+
+    private boolean isAwaited(String scan, String gateway) {
+        try {
+            return node.membership()
+                    .member(gateway)
+                    .map(member -> node.rpc().call(member, IS_OPEN, scan, IS_OPEN_TIMEOUT))
+                    .orElse(false);
+        } catch (RpcException _) {
+            return node.membership().isAlive(gateway);
+        }
+    }
+
+    private void drop(String scan) {
+        dropped.put(scan, true);
+        shares.invalidate(scan);
     }
 
     private void dropIfLate(SourceScan scan) {

@@ -71,7 +71,7 @@ public final class ClusterFeeds implements Feeds {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot create " + scratch, e);
         }
-        scanner = new SourceScanner(node.rpc(), store, scorers, scratch);
+        scanner = new SourceScanner(node, store, scorers, scratch);
     }
 
     public ScanRunner scans() {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.executor.NodeMemory;
+import dev.weft.testkit.MemoryCluster;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
@@ -16,6 +18,7 @@ import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.EncodingFitter;
 import dev.weft.training.encoding.fit.SplitProfile;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A profile of these vectors counts as about 5 MB. */
 final class SurveyCollectorTest {
@@ -104,6 +108,25 @@ final class SurveyCollectorTest {
         try (SurveyCollector collector = collector()) {
             assertThatThrownBy(() -> collector.open(COLUMNS).add(page(1, 2 * LENGTH)))
                     .hasMessageContaining("needs 10 MB on a node, whose memory limit for that is 8 MB");
+        }
+    }
+
+    @Test
+    void aSurveyThatItsGatewayHasForgottenIsDroppedWhenAnotherBegins(@TempDir Path scratch) {
+        try (ClusterNode node = new MemoryCluster().addNode()) {
+            var scanner = new SourceScanner(node, null, null, scratch);
+            var survey = new SourceScan.Survey(ROLES, Optional.empty());
+            ScanLane forgotten =
+                    scanner.open(new SourceScan("before a restart", node.self().id(), survey), COLUMNS);
+            ScanResult.of(node, survey, first -> {
+                        ScanLane awaited = scanner.open(first, COLUMNS);
+                        scanner.open(new SourceScan("a third", node.self().id(), survey), COLUMNS);
+                        assertThatThrownBy(() -> forgotten.add(page(1, 10)))
+                                .hasMessageContaining("lost what it had read");
+                        awaited.add(page(2, 10));
+                        return Map.of();
+                    })
+                    .close();
         }
     }
 
