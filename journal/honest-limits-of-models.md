@@ -29,3 +29,14 @@ One rule covers all reads of a model: without a name, they see the latest. So `m
 ## A restored model's `job_id` could name another job
 
 This was [a bug](bugs/restored-version-named-another-job.md), and is fixed.
+
+## A second reader's verdicts
+
+Someone who wrote none of this judged each argument, by reading.
+
+| Argument | Verdict |
+|---|---|
+| Replacing a model drops its published version | Accepted. The statement asks for it, and no answer is wrong. That a dropped model cannot be brought back is a choice of price, and no limit |
+| Without a holdout a bad night is published | Accepted, but "nothing shows it" says too much. The published version's loss on the night's rows would leap, and that needs no old rows. It leaps just as far when the world has really changed, so it could give a warning, which is not built, and no verdict |
+| Without a tag, scoring reads an unjudged checkpoint | Accepted. The answer is right for the version that each row names, and released programs watch jobs that way |
+| A restored model's `job_id` | Fixed, but for a job here that has the same id and ran at the very time when the other cluster's version was saved |

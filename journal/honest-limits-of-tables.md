@@ -1,6 +1,6 @@
 # Weaknesses of tables, files and backups: fixed, or a limit, and why
 
-The outside check of 45dc9e81 listed these from our own documents. A *limit* here is one that no change of ours removes, or only at a price that is worse. Nobody else has checked these arguments yet.
+The outside check of 45dc9e81 listed these from our own documents. A *limit* here is one that no change of ours removes, or only at a price that is worse. [A second reader](#a-second-readers-verdicts) has judged each argument.
 
 ## Fixed
 
@@ -43,3 +43,22 @@ We took a backup: its folders have the mode 700, and its own files 600.
 ## A choice, and no limit
 
 **Traffic between nodes is in the clear without `--encrypt`.** The default could change. [It costs](tls-links.md) a job 4% of its speed and 8% more processor time on two local nodes, has never run on many machines, and turns each worker's `/ready` into HTTPS, so that existing probes would fail after an upgrade. We have not changed it.
+
+## A second reader's verdicts
+
+Someone who wrote none of the fixes judged each argument, by reading. The paragraph on `INSERT` is that reader's own.
+
+| Argument | Verdict |
+|---|---|
+| What is left of the merge, and of the read by time | Accepted. The first changes nothing and says so, and the second has one answer |
+| A replacement on S3 within a second | No limit: a fix exists, and is not built. A read can be made conditional on the ETag that the listing gave, in our own layer over S3 |
+| Another program overwrites a commit | Accepted. Nothing binds a program that may write there, and the loss is not silent |
+| History gives way on short disks | Accepted. No current row goes, and `keep_versions` holds what must stay |
+| A recovery from an old catalog | Accepted. The bytes are gone, and the operator is told before agreeing |
+| An old release in a newer folder | Accepted. No later code can run there |
+| Deletions in Avro and times in ORC | Accepted. The wrong bytes are valid ones. The empty maximum could be mended, and no real text has it |
+| Older views | No limit, as the text admits. The fix is to note their sources' columns once the engine has started after an upgrade, and it is not built |
+| A list of manifests that is cut | Accepted. The two cases have the same bytes |
+| Backups are not encrypted | A choice, and no limit. A passphrase that an operator may give is the known fix, and its loss would then be the operator's own risk. The default is right |
+| A changed password during an outage | Accepted. A gateway that is cut off cannot know, and the old password reaches no table |
+| Traffic in the clear | Accepted as a choice: a new default would break released probes |

@@ -74,4 +74,24 @@ Smaller shares come with the report as before, so a thousand nodes cost no furth
 
 On two nodes with heaps of 512 MB, of four such statements at once one succeeded, and three were told after 6 s to try again. A source of 120 maps with 8,000 terms each was refused. No node ended.
 
-What remains: the terms of a page of bags are counted just after they are taken. The tallies of texts have their own bound, and are not counted here. A share whose gateway has died keeps its memory for an hour, during which wide statements may be refused.
+What remains: the terms of a page of bags are counted just after they are taken. The tallies of texts have their own bound, and are not counted here. A share whose gateway has died [goes when the next survey begins](bugs/dead-gateways-survey-kept-its-memory.md).
+
+## A second reading
+
+Someone who wrote none of this refitted 17 models as nightly scripts would. Each of these had an `id`.
+
+| The refit | Before | Cure |
+|---|---|---|
+| New dates for the query's first table; a view over `now()`; a view over a table that was rebuilt or swapped in; a union that grows on either side of a join | Published | |
+| New dates for a joined table, also inside a view | **Withheld**, with every column in doubt | Dates that are written out are no part of an origin |
+| A joined table's snapshot of another day; a mean over the last days | **The column lost its weights** | The same |
+| A sliding range of ids; a join that is turned round while its window slides | **Withheld** | The keys that both queries have come with the same rows |
+| Another kind of row of a joined table; the other of two joined unions; another join in one branch | Starts afresh, rightly | |
+| One of two like branches of a union gets another join | **Overlooked** | Like uses of a table are numbered |
+
+So the first design was [wrong for the commonest refit](bugs/sliding-window-over-a-join-passed-for-a-change.md). Ignoring every constant that bounds a range would have been simpler, but `count(*) ... WHERE amount > 100` means something else with 1,000. Numbering like uses is needed anyway, or this week's snapshot and last week's would be one origin.
+The key is the `id`, or else the columns that are alike, and 32 keys must be in both samples. What remains: a day that is written as a number, as in `day = 20260101`, still counts as another origin if no key keeps its values.
+
+`drift` was right for arrays and dates of models from 45dc9e81 and of new ones, with and without weights and standardizing: on the fitted rows, on scaled ones and on missing ones.
+
+Refusing an input that lacks a new column ends the last part of [promise M11](promises.md), that such a column is NULL. It gave wrong answers, and the changelog has the step.

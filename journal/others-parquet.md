@@ -40,3 +40,14 @@ A file whose footer explains all its bytes, indexes and filters included, now co
 ## What still differs
 
 A folder refuses `time` and `uuid`, which Hive's types lack, and gives durations as text. It takes files with different columns, which a load refuses. None of these gives another value.
+
+## A second reading
+
+Someone who wrote none of this compared 16 filters, a join's among them, with the same conditions inside `count_if`. The files had 300,000 rows with NaN, both zeros and texts beyond ASCII, and came from Polars (also with small pages, and with the number in a row), pyarrow with an index of pages, DuckDB and fastparquet. In a folder none differed.
+
+**The limit for Iceberg is real, and easily met.** PyIceberg's `add_files` copies Polars' false minimum into the manifest. `x < 100` then finds none of 99 rows, in Weft as in PyIceberg, while pyarrow's file gives all 99. The file is skipped before it is opened, and a manifest does not name its files' writer.
+Such manifests have no counts of NaN, so a fix exists: distrust floating bounds that come without one. It would have to reach into Iceberg's planning, and would end skipping by such columns for other writers too. It is not built, and the manual warns.
+
+Loads of CSV that 45dc9e81 took now ask in cases where the first reading was right: a tab-separated file whose only fractions all have three places and lie between 1 and 1,000, a time such as `22:13-05:00` after a space, and a last row that begins with `sum`, even if it is the only row. Each message names its cure, and we left them.
+
+`TERM` and `HUP` to `weft sql` gave the advice and cancelled the write. An interrupted `weft unload` left no file, but its query, which had yet to give a row, still ran a minute later.

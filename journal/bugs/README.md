@@ -442,6 +442,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A refit or an import of an older version was published with other predictions](refit-of-an-older-transform-was-published.md) |  | fixed |
 | WRONG | [A refit overlooked an id or a feature that it took from another table's column of the same name](refit-overlooks-an-id-of-the-same-name-in-another-table.md) | D209 | fixed |
+| PROMISE | [A window that slid over a joined table passed for a changed column](sliding-window-over-a-join-passed-for-a-change.md) |  | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored model's versions could name another job](restored-version-named-another-job.md) |  | fixed |
 | WRONG | [A restored version predicted otherwise than its original](restored-version-predicted-otherwise.md) |  | fixed |
@@ -471,6 +472,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A client in another zone got other scores without a word if `TRY_CAST`, `JSON_VALUE` or an aggregate's lambda read the zone](zone-was-read-unseen-inside-calls.md) |  | fixed |
 | CRASH | [A job published a version that nobody could read](unreadable-version-was-published.md) | C14 | fixed |
 | CRASH | [`CREATE MODEL` over wide arrays ended the gateway](wide-arrays-ended-the-gateway.md) | F201 | fixed |
+| PROMISE | [A dead gateway's survey kept its memory for an hour](dead-gateways-survey-kept-its-memory.md) |  | fixed |
 | HANG | [The numbering of copies made a large join's slices worse, and its job stalled for good](numbered-copies-spoiled-the-slices.md) |  | fixed |
 | PROMISE | [A valid program could not be planned for some numbers of nodes](a-program-could-not-be-planned-on-some-numbers-of-nodes.md) | S2 | fixed |
 | PROMISE | [`training_batch` refused the iterations that followed the last kept version of their run](batches-after-a-runs-last-kept-version-are-forgotten.md) |  | fixed |
