@@ -217,7 +217,7 @@ Under a binding panel, 12,000 schedules no longer showed that a forked voter mus
 ### What someone else tried
 
 **Real processes.** Clusters of 3+3 and 1+4 were made by 45dc9e81, killed under writes, and started by the new release without one worker. Then most witnesses were killed, and came back empty. A witness died, and among three gateways one of those was wiped with it.
-All gateways were put back to their folders from before the upgrade beside a dead witness, then emptied, and then given their newer disks. Last, most witnesses were killed and `weft recover` was run. None of the 292 and 200 confirmed changes was lost, and each stop named its cause and ended with it.
+All gateways were put back to their folders from before the upgrade beside a dead witness, then emptied, and then given their newer disks. Last, most witnesses were killed and `weft recover` was run. A cluster of 3+5 went the same way without the upgrade. None of the 292, 200 and 323 confirmed changes was lost, and each stop named its cause and ended with it.
 `weft found` refused a running cluster, one empty gateway of three, and empty gateways beside old workers. [Two messages misled](bugs/gateways-on-old-disks-were-advised-only-to-recover.md).
 
 **Reading** found that *vacant* says too little: the node at that place may have witnessed later entries under another token. [The sixth reading](losses-without-a-fix.md#the-sixth-reading) has that case.
