@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Of these 828, 808 are fixed and 20 open.
+One file for each bug: who found it (or "not recorded", where the record does not show that), how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 An open bug has a test that is expected to fail, and a line in the [known issues](../../README.md#known-issues).
 
 Most were found by an outside check of ad0d0f4c, whose reproductions have ids such as B23. Those scripts are not part of this repository. A bug without an id was found
@@ -912,6 +912,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A statement's planning was not held to the clients' share of a gateway that trains](planning-ignored-the-clients-share.md) |  | fixed |
 | PROMISE | [The planning of a task was not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | fixed |
 | PROMISE | [A small node's resident memory creeps up for hours under a steady load](resident-memory-creeps-through-a-night.md) |  | **open** |
+| PROMISE | [Reading stored vectors left native memory to a collector that had no reason to run](cursors-left-native-memory-to-the-collector.md) |  | fixed |
 | PROMISE | [The text behind the catalog `tpch` took 300 MB that no budget counted](sample-text-is-outside-the-nodes-memory.md) |  | fixed |
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
 | PROMISE | [The working memory of ended threads piles up for as long as half an hour](scratch-of-ended-threads-piles-up.md) |  | fixed |
