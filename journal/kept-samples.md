@@ -63,13 +63,33 @@ One run each, of a plain table of 8 million rows with a slow expression, on four
 The scan under restarts took 1.4 times the quiet one, with a quarter of the nodes away and each start on the same cores. But the second job shows that a warm scan takes under 44 s, and against that the ratio is 1.6 or more.
 We have not measured what the second writing costs a quiet scan that draws most of its source.
 
+## Tried by someone who did not write it
+
+Six nodes that read in eight pieces were compared with two that read whole. Fingerprints, held-out losses and counts of rows were equal in every case.
+
+- 23 sources: a table beside its own count or maximum, joined with itself, its view or its older version, unions, semi, anti and outer joins, `UNNEST`, `LIMIT`, a window, attached folders, repeated rows and ids, and three kinds of holdout. Twelve were read in pieces.
+- Three jobs at once, one of them a search, while a worker and then the leader were killed. Another job ran while the leader's rack was restarted and its table was rewritten.
+- After a stop and after a failure in mid-scan, the pieces were deleted. Only two files stayed, of the size of the first version.
+- Both copies of a piece were deleted. The job read that part again, but [the piece was listed as lost data](bugs/lost-piece-passed-for-lost-data.md).
+
+A plan that differs between the estimate and the run does no harm by itself: that the shares add up is a property of the query, which any correct plan keeps.
+
+One run each, of 12 million rows with a slow expression, on six nodes that shared seven very busy cores. The pieces had their natural number. The bytes are the sum over `system.runtime.tasks`, read every 1.5 s, so a little may be missing.
+
+| Source | Quiet | With announced restarts | Restarts within the job |
+|---|--:|--:|---|
+| Plain | 37 s, 151 MB | 45 s, 184 MB | The leader |
+| Joined with a small table | 30 s, 150 MB | 36 s, 149 MB | The leader |
+
+An absent leader does not always wait for its piece, so that one may be read twice.
+
 ## What is left
 
 - Nothing ran on more than five nodes.
 - A source that can be neither shared out nor sliced is one unit: an aggregation by scattered text keys, say, or an attached table with no ordered key. An announced stop waits for it, and a kill repeats it.
 - A kill repeats a whole piece, which is a thirty-second of a long scan, and not just the dead node's part.
 - `CREATE MODEL`, the count for `FOR n EPOCHS`, `training_batch`, and the checks of `holdout_rows = 0` keep nothing.
-- Pieces and spools are now named by the catalog. If both copies of one are lost, `system.lost_files` lists it until the job has dropped it.
+- Pieces and spools are now named by the catalog. If both copies of one are lost, the store's own count in `system.copy_groups` may include it until the job has dropped it.
 
 ## How the next steps would build on it
 

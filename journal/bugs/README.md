@@ -791,6 +791,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | HANG | [A restart threw a job's sampling away, so under a rolling restart it never ended](restart-threw-the-sampling-away.md) | B201, B202 | fixed |
+| PROMISE | [A lost piece of a scan was listed as lost data](lost-piece-passed-for-lost-data.md) | | fixed |
 | LOSS | [A stopped search committed a version with one copy, or threw its trials away](stopped-search-committed-one-copy.md) | X3, X10 | fixed |
 | WRONG | [The progress line and `system.jobs` could pair an iteration with the loss of another](progress-paired-an-iteration-with-another-loss.md) |  | fixed |
 | WRONG | [While the largest node was down, a search failed its best trial and a schedule skipped its run](absent-node-made-a-model-too-large.md) | X1 | fixed |

@@ -2,6 +2,7 @@ package dev.weft.sql.io.lost;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.FileRef;
 import dev.weft.store.LostFileException;
@@ -9,6 +10,7 @@ import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.backup.Fan;
 import dev.weft.store.backup.FileSet;
+import dev.weft.training.job.records.JobDrawings;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +31,14 @@ public record LostFiles(FileSet lost, long unreachable) {
     private static final int READ_BYTES = 1 << 20;
 
     public static LostFiles in(Snapshot snapshot, Store store, Fan fan) {
-        return among(NeededFiles.of(snapshot.scan(""), store, fan), store, fan);
+        return among(NeededFiles.of(needers(snapshot), store, fan), store, fan);
+    }
+
+    /** The records that need files. What a job has drawn is left out, since it draws that again by itself. */
+    static List<Entry> needers(Snapshot snapshot) {
+        return snapshot.scan("").stream()
+                .filter(record -> !record.roots().isEmpty() && !record.key().startsWith(JobDrawings.PREFIX))
+                .toList();
     }
 
     /** The lost files among this one and those that it lists. */

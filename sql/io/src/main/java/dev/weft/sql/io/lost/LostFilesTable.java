@@ -70,8 +70,7 @@ record LostFilesTable(Snapshot snapshot, Store store, Fan fan) {
             snapshot.scan(Versions.recipePrefix(model))
                     .forEach(recipe -> byKey.put(recipe.key(), new Needer("model source", model.name())));
         }
-        return snapshot.scan("").stream()
-                .filter(record -> !record.roots().isEmpty())
+        return LostFiles.needers(snapshot).stream()
                 .collect(Collectors.groupingBy(
                         record -> byKey.getOrDefault(record.key(), new Needer("other", record.key()))));
     }
