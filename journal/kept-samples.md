@@ -69,7 +69,7 @@ Six nodes that read in eight pieces were compared with two that read whole. Fing
 
 - 23 sources: a table beside its own count or maximum, joined with itself, its view or its older version, unions, semi, anti and outer joins, `UNNEST`, `LIMIT`, a window, attached folders, repeated rows and ids, and three kinds of holdout. Twelve were read in pieces.
 - Three jobs at once, one of them a search, while a worker and then the leader were killed. Another job ran while the leader's rack was restarted and its table was rewritten.
-- After a stop and after a failure in mid-scan, the pieces were deleted. Only two files stayed, of the size of the first version.
+- After a stop and after a failure in mid-scan, the pieces were deleted. Only version 0 stayed.
 - Both copies of a piece were deleted. The job read that part again, but [the piece was listed as lost data](bugs/lost-piece-passed-for-lost-data.md).
 
 A plan that differs between the estimate and the run does no harm by itself: that the shares add up is a property of the query, which any correct plan keeps.
@@ -81,14 +81,14 @@ One run each, of 12 million rows with a slow expression, on six nodes that share
 | Plain | 37 s, 151 MB | 45 s, 184 MB | The leader |
 | Joined with a small table | 30 s, 150 MB | 36 s, 149 MB | The leader |
 
-An absent leader does not always wait for its piece, so that one may be read twice.
+An absent leader hands over without waiting for its piece, so that one may be read twice. A restart took about as long as a scan here, so these are not yet figures for a rolling one.
 
 ## What is left
 
 - Nothing ran on more than five nodes.
 - A source that can be neither shared out nor sliced is one unit: an aggregation by scattered text keys, say, or an attached table with no ordered key. An announced stop waits for it, and a kill repeats it.
 - A kill repeats a whole piece, which is a thirty-second of a long scan, and not just the dead node's part.
-- `CREATE MODEL`, the count for `FOR n EPOCHS`, `training_batch`, and the checks of `holdout_rows = 0` keep nothing.
+- `CREATE MODEL`, the count for `FOR n EPOCHS`, `training_batch`, the checks of `holdout_rows = 0`, and the check for a constant that ends a job without a holdout keep nothing.
 - Pieces and spools are now named by the catalog. If both copies of one are lost, the store's own count in `system.copy_groups` may include it until the job has dropped it.
 
 ## How the next steps would build on it
