@@ -446,6 +446,35 @@ final class JobsTest {
                 .isEqualTo(new HoldoutTrend(300, 0.6f, 300, 0.6f, 0, false));
     }
 
+    /** Only a sample of a classifier's rows is drawn otherwise since format 5. */
+    @ParameterizedTest
+    @CsvSource({"2, 4096, true", "2, 0, false", "1, 4096, false"})
+    void afterTheMigrationALossOnRowsDrawnByClassIsNotComparedWithOneOnUniformRows(
+            int labelWidth, long heldOutRows, boolean forgotten) {
+        Map<String, Object> options = Map.of("label", "y", "holdout", 0.1, "patience", 2L, "holdout_rows", heldOutRows);
+        var model = new Model(
+                MODEL.name(),
+                MODEL.id(),
+                MODEL.createdAt(),
+                ModelDefinition.of(options, QUERY, Optional.empty()),
+                new Model.Inputs(MODEL.inputs().encoding(), 1, labelWidth, 1000, 0));
+        var uniform = new HoldoutTrend(200, 0.07f, 100, 0.06f, 1, false);
+        Transaction.Builder stored = ModelChanges.create(now(), model);
+        Versions.put(stored, model, version(200).measured(Optional.empty(), Optional.of(uniform), Optional.empty()));
+        apply(stored.build());
+
+        new Migration(List.of(PublishingMigration::forgetNextBestLossesOfClassifiers)).bringUpToDate(catalog);
+
+        Version migrated = Versions.latest(now(), model).orElseThrow();
+        assertThat(migrated.heldOutLoss()).contains(0.07f);
+        assertThat(HoldoutTrend.after(
+                        migrated.trend(), 300, 0.08f, model.options().validation().orElseThrow()))
+                .isEqualTo(
+                        forgotten
+                                ? new HoldoutTrend(300, 0.08f, 300, 0.08f, 0, false)
+                                : new HoldoutTrend(300, 0.08f, 100, 0.06f, 2, true));
+    }
+
     /** Returns why a night on a hundred rows is withheld, or an empty text. */
     private String nightWithNullLabels(long version, long unlabelled) {
         RunId run = startJobToPublish();
