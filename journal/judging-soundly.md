@@ -46,3 +46,14 @@ Our first rule asked only whether labels disagree. A few chance meetings among 3
 Fewer than 64 different rows are divided too, as are copies whose `id` is NULL.
 
 **Existing models keep their sides.** Bringing their copies together would hold out rows that they were trained on, so the leak would stay, and the promise about sides would go. The changelog says to create such a model again.
+
+## Tried by someone who did not write it
+
+With three classes, two of them rare, and weights from 0 to 12, samples of 4,096 and 1,000 rows gave 0.0932 and 0.0930, where all 90,000 or so gave 0.0916. With `class_weights` too they gave 0.564 and 0.568 for 0.560.
+With a label of 0.4%, all nine corrupt nights were withheld: flipped, shuffled and constant labels, dead features, rare labels that were lost or added, and dead or missing features of the rare class alone.
+So were seven kinds of corrupt night with a log-normal label and 400 held-out rows, for four seeds. A plateau with weights stopped after 1,100 of 30,000 iterations.
+
+**The price of the standard error.** With 40 held-out rows, flipped and shuffled labels and dead features were still withheld. But a night with 30% of its labels flipped was published, and so was one that had lost half of its positives,
+although their losses on fresh rows were 13% and 49% higher. So few rows cannot tell that from chance.
+
+The test of a rare class had compared its sample with another sample, since `holdout_rows = 0` scores all rows only at a check. It now ends on one.

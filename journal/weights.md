@@ -38,3 +38,13 @@ Means and deviations are weighted: of numbers, elements, terms' amounts and the 
 
 A row that holds most of the weight comes once in a pass, so the gradient is right only on average, and the training loss jumps about. On the seeded problems of `KnownAnswersTest` the worst cell missed by up to 5 in a deviation of 31.
 `clip_norm` cuts exactly those batches, and so brings the bias back. Dealing a heavy row as several lighter copies would cure both.
+
+## Tried by someone who did not write it
+
+Weights of 1e-300 and 1e300, and weights that grew or shrank by 1e20 between nights, gave the cells' weighted means. Weights that vanish, overflow, or are negative or NaN gave errors that name the cause.
+Searches, clones, imports, widening, residual blocks, 8 bits and the provisional update all learned those means, and ONNX agreed with `predict`. Both printed forms of a weighted model trained to its bits.
+The fingerprint was the same on one node and on three, also when a node was killed during a job on six million rows. Four models of 45dc9e81 predicted what they had, and trained on.
+On that release, the heavy rows of `KnownAnswersTest` miss by 30 and 29 where 15 is allowed, and its weak signals by 258 and 395 where 60 is.
+
+Two faults were found: [rows of weight 0 hid duplicates](bugs/weightless-rows-hid-duplicates.md), and [the check for a constant believed one rare label](bugs/one-rare-label-passed-for-an-effect.md).
+One night was withheld as not scored, after the weights had shrunk by 1e40 and the model had been refitted.

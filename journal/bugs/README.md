@@ -415,6 +415,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A holdout kept the copies of a row together if rows began to repeat only after `CREATE MODEL`](holdout-keeps-copies-together-that-come-later.md) |  | fixed |
 | WRONG | [A holdout without an id took all copies of a row or none](holdout-took-all-copies-of-a-row.md) | F3 | fixed |
 | WRONG | [Duplicates lay on both sides of a holdout, so noise was published](duplicates-lay-on-both-sides-of-a-holdout.md) |  | fixed |
+| WRONG | [Rows of weight 0 hid duplicates from the holdout, so noise was published](weightless-rows-hid-duplicates.md) |  | fixed |
+| WRONG | [A rare label in a small category passed for an effect, and an honest constant was withheld](one-rare-label-passed-for-an-effect.md) |  | fixed |
 | WRONG | [With a rare label, a better night was withheld as worse](rare-label-withheld-a-better-night.md) | A201 | fixed |
 | WRONG | [`feature_importance` sampled different values instead of rows](importance-sampled-values-instead-of-rows.md) | F5 | fixed |
 | WRONG | [A client in another zone or language than a model's author scored the model's own view with other values, and was not refused](input-of-predict-is-computed-in-the-clients-zone.md) |  | fixed |

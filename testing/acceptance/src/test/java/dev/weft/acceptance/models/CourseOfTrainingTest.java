@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore, a clone, a changed option and the printed form do to the course that training takes. */
@@ -172,23 +172,22 @@ final class CourseOfTrainingTest {
     }
 
     /**
-     * Only the copies of a row with y = 0 and as many of one with y = 1 have a weight. The model predicts 0, so its loss is the
-     * share of the latter among those held out, which is 0, 1/2 or 1 if copies stay together. Without an id, a few would be taken for duplicates.
+     * Only the copies of a row with y = 0 and as many of one with y = 1 have a weight to speak of. The model predicts 0 for them, so its loss is the
+     * share of the latter among those held out, which is 0, 1/2 or 1 if copies stay together. Without an id, a few among rows that count would be taken for duplicates.
      */
-    @Test
-    void aFewCopiesAmongManySingleRowsAreDividedToo() {
-        for (String id : List.of("", "id = 'id',")) {
-            sql.execute("""
-                    CREATE OR REPLACE TABLE few AS SELECT IF(n > 2 * %d, n, 0) AS x, IF(n <= %<d, 1, 0) AS y, IF(n > 2 * %<d, 0, 1) AS trust, CAST(NULL AS bigint) AS id
-                    FROM TABLE(sequence(1, 40000)) t(n)""".formatted(id.isEmpty() ? 60 : 10));
-            sql.execute("""
-                    CREATE OR REPLACE MODEL divided WITH (label = 'y', task = 'regression', sample_weight = 'trust', holdout = 0.5, holdout_rows = 0, %s
-                        validate_every = 1, standardize = false, standardize_label = false, hidden = ARRAY[], optimizer = 'sgd', learning_rate = 1e-30)
-                    AS SELECT x, y, trust %s FROM few""".formatted(id, id.isEmpty() ? "" : ", id"));
-            assertThat(((Number) row(sql, "TRAIN MODEL divided TO VERSION 1").get("holdout_loss")).doubleValue())
-                    .isStrictlyBetween(0.05, 0.95)
-                    .isNotCloseTo(0.5, within(0.01));
-        }
+    @ParameterizedTest
+    @CsvSource({"false, 10, 0", "true, 10, 0", "false, 60, 1e-30", "true, 10, 1e-30"})
+    void aFewCopiesAmongManySingleRowsAreDividedToo(boolean hasId, int copies, String weightOfOthers) {
+        sql.execute("""
+                CREATE OR REPLACE TABLE few AS SELECT IF(n > 2 * %d, n, 0) AS x, IF(n <= %<d, 1, 0) AS y, IF(n > 2 * %<d, %s, 1) AS trust, CAST(NULL AS bigint) AS id
+                FROM TABLE(sequence(1, 40000)) t(n)""".formatted(copies, weightOfOthers));
+        sql.execute("""
+                CREATE OR REPLACE MODEL divided WITH (label = 'y', task = 'regression', sample_weight = 'trust', holdout = 0.5, holdout_rows = 0, %s
+                    validate_every = 1, standardize = false, standardize_label = false, hidden = ARRAY[], optimizer = 'sgd', learning_rate = 1e-30)
+                AS SELECT x, y, trust %s FROM few""".formatted(hasId ? "id = 'id'," : "", hasId ? ", id" : ""));
+        assertThat(((Number) row(sql, "TRAIN MODEL divided TO VERSION 1").get("holdout_loss")).doubleValue())
+                .isStrictlyBetween(0.05, 0.95)
+                .isNotCloseTo(0.5, within(0.01));
     }
 
     private static void create(String model, String options) {

@@ -146,7 +146,7 @@ final class HoldoutTest {
                             "2000) AS TABLE claims", "2000) AS TABLE claims_apart", "0) AS TABLE claims")
                     .map(rest -> {
                         sql.execute(
-                                "CREATE OR REPLACE MODEL rare WITH (label = 'claim', id = 'id', hidden = ARRAY[], learning_rate = 0.3, holdout = %s, holdout_rows = %s"
+                                "CREATE OR REPLACE MODEL rare WITH (label = 'claim', id = 'id', hidden = ARRAY[], learning_rate = 0.3, validate_every = 60, holdout = %s, holdout_rows = %s"
                                         .formatted(holdout, rest));
                         return ((Number) row(sql, "TRAIN MODEL rare TO VERSION 60")
                                         .get("holdout_loss"))
@@ -200,6 +200,17 @@ final class HoldoutTest {
 
         sql.execute("CREATE OR REPLACE TABLE noise AS " + noise.formatted("'key ' || CAST(n AS varchar) AS k", 10));
         assertThat(sql.rows(create).toString()).contains("the holdout divides their copies");
+    }
+
+    /** Each row has ten copies, and one of weight 0 with the other label, which would make them look like separate observations. */
+    @Test
+    void rowsOfNoWeightDoNotHideDuplicates() {
+        sql.execute("""
+                CREATE OR REPLACE MODEL noisy WITH (label = 'y', sample_weight = 'w', holdout = 0.2) AS
+                SELECT sin(n * 7919) AS a, cos(n * n * 31) AS b, sin(n * n * 17) AS c, cos(n * 104729) AS d, (sin(n * n + 0.5) > 0) = (k > 0) AS y, sign(k) AS w
+                FROM TABLE(sequence(1, 300)) t(n), TABLE(sequence(0, 10)) s(k)""");
+        assertThat((String) row(sql, "TRAIN MODEL noisy FOR 200 ITERATIONS").get("not_published_because"))
+                .contains("no better than");
     }
 
     @Test

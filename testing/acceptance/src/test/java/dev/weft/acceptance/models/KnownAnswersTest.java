@@ -150,6 +150,16 @@ final class KnownAnswersTest {
         }
     }
 
+    /** Two rare labels in a shop's 49 rows lie eight standard errors out, but chance gives that to one table in thirty. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "25, false"})
+    void aFewRareLabelsInASmallCategoryAreNoPlainEffect(int inFirstShop, boolean published) {
+        sql.run("""
+                CREATE OR REPLACE MODEL answering WITH (label = 'y', hidden = ARRAY[4, 4, 4], optimizer = 'adam', learning_rate = 3) AS
+                SELECT 'shop ' || CAST(least(n / 50, 20) AS varchar) AS shop, n %% 997 = 0 OR n <= %d AS y FROM TABLE(sequence(1, 20000)) t(n)""".formatted(inFirstShop));
+        assertThat(Models.row(sql, "TRAIN MODEL answering FOR 300 ITERATIONS")).containsEntry("published", published);
+    }
+
     /** Trains on, and compares the last version with the table {@code problem} in each cell. */
     private static double worstMissAfter(int iterations, String answer) {
         sql.run("TRAIN MODEL answering FOR %d ITERATIONS".formatted(iterations));

@@ -51,7 +51,9 @@ public final class AlikeRows {
                 Arrays.stream(roles.features()).mapToObj(page::column).toList()));
         Cells labels = page.column(roles.label());
         for (int row = 0; row < page.size(); row++) {
-            if ((sets.size() < SETS_MAX || hashes[row] <= sets.lastKey()) && !labels.isNull(row)) {
+            if ((sets.size() < SETS_MAX || hashes[row] <= sets.lastKey())
+                    && !labels.isNull(row)
+                    && !roles.isWeightless(page, row)) {
                 add(hashes[row], new Alike(1, labels.hash(row), labels.hash(row)));
             }
         }

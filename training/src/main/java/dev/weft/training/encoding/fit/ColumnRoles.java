@@ -3,6 +3,7 @@ package dev.weft.training.encoding.fit;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.KeyType;
+import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
@@ -92,6 +93,10 @@ public record ColumnRoles(
 
     boolean hasWeight() {
         return weight != NONE;
+    }
+
+    boolean isWeightless(RowPage page, int row) {
+        return hasWeight() && SampleWeights.isZero(page.column(weight), row);
     }
 
     int[] features() {

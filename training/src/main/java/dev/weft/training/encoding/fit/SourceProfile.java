@@ -115,7 +115,7 @@ public final class SourceProfile {
     void add(RowPage page, IntPredicate counts) {
         int[] all = IntStream.range(0, page.size()).filter(counts).toArray();
         int[] counted =
-                Arrays.stream(all).filter(row -> !isWeightless(page, row)).toArray();
+                Arrays.stream(all).filter(row -> !roles.isWeightless(page, row)).toArray();
         weightlessRows += all.length - counted.length;
         int[] labelled = Arrays.stream(counted)
                 .filter(row -> !roles.hasLabel() || isLabel(page.column(roles.label()), row))
@@ -127,14 +127,10 @@ public final class SourceProfile {
             Cells labels = page.column(roles.label());
             for (int row : all) {
                 if (isLabel(labels, row)) {
-                    summaries.get(roles.label()).values().add(labels.text(row), isWeightless(page, row) ? 0 : 1);
+                    summaries.get(roles.label()).values().add(labels.text(row), roles.isWeightless(page, row) ? 0 : 1);
                 }
             }
         }
-    }
-
-    private boolean isWeightless(RowPage page, int row) {
-        return roles.hasWeight() && SampleWeights.isZero(page.column(roles.weight()), row);
     }
 
     /** Reading a weight checks it, so a bad one is found now and not in the night. */

@@ -34,6 +34,10 @@ final class InputEffects {
         double x;
         double xx;
         double xy;
+        double xxy;
+
+        /** The most that one row adds to the sum of x. */
+        double reach;
 
         /** These have each weight squared, so that errors count rows. */
         double errorX;
@@ -44,6 +48,8 @@ final class InputEffects {
             x += weight * input;
             xx += weight * input * input;
             xy += weight * input * label;
+            xxy += weight * input * input * label;
+            reach = Math.max(reach, weight == 0 ? 0 : Math.abs(input) * squaredWeight / weight);
             errorX += squaredWeight * input;
             errorXx += squaredWeight * input * input;
         }
@@ -135,7 +141,10 @@ final class InputEffects {
                 double covariance = Math.abs(input.xy - mean * label.x) / weights;
                 double scatter = input.errorXx - 2 * mean * input.errorX + mean * mean * squaredWeights;
                 double error = Math.sqrt(varianceOf(label) * scatter) / weights;
-                if (varianceOf(input) > NEGLIGIBLE * mean * mean && error > 0 && covariance > needed * error) {
+                // One rare label in a small category lies many errors out. This is Cornish and Fisher's term for the
+                // skew.
+                double byChance = needed * error + needed * needed / 6 * skewOf(label) * input.reach / weights;
+                if (varianceOf(input) > NEGLIGIBLE * mean * mean && error > 0 && covariance > byChance) {
                     largest = Math.max(largest, 2 * covariance / Math.sqrt(varianceOf(input)));
                 }
             }
@@ -143,6 +152,12 @@ final class InputEffects {
         return encoding.target().orElseThrow() instanceof PredictionTarget.Quantity quantity
                 ? quantity.inUnitsOfLabel(largest) - quantity.inUnitsOfLabel(0)
                 : largest;
+    }
+
+    /** The size of a label's third central moment, over its variance. */
+    private double skewOf(Sums label) {
+        double mean = label.x / weights;
+        return Math.abs((label.xxy / weights - mean * mean * mean) / varianceOf(label) - 3 * mean);
     }
 
     private double varianceOf(Sums of) {

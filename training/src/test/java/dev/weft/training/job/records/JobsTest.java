@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each race is played by making a transaction from one snapshot, and committing it after its rival. */
@@ -468,7 +469,10 @@ final class JobsTest {
         Version migrated = Versions.latest(now(), model).orElseThrow();
         assertThat(migrated.heldOutLoss()).contains(0.07f);
         assertThat(HoldoutTrend.after(
-                        migrated.trend(), 300, 0.08f, model.options().validation().orElseThrow()))
+                        migrated.trend(),
+                        300,
+                        0.08f,
+                        model.options().validation().orElseThrow()))
                 .isEqualTo(
                         forgotten
                                 ? new HoldoutTrend(300, 0.08f, 300, 0.08f, 0, false)
