@@ -42,7 +42,7 @@ An example of each was seen to go wrong before its cure, except for 00bf00f2 and
 | 863ea350, 78bd43fa, 0cbe0b61 | A `CHAR` lost or gained spaces | [Spaces](bugs/trimmed-char-lost-its-spaces.md) |
 | c6c0dfff, a6bdca3c, b2446244, f7f96515 | Frames had other rows | [Frames](bugs/frames-misread-their-offsets.md) |
 | 716c46cc, 18ef9af2, b28715f9, be27a720, c62e10e8, fac8e963, 7a4f2afc, 2b1f66d6, 2824b780, 4d252f4d, 406d70b3, 991b26ea | The year 300000 was -284555 | [Far times](bugs/far-times-wrapped-round.md) |
-| 0f806480, 7feba4a4, 17a50ed7 | Decoders gave other numbers. Seen in the decoders, and not in whole files | [Parquet](bugs/parquet-decoders-misread-rare-layouts.md) |
+| 0f806480, 7feba4a4, 17a50ed7 | Decoders gave other numbers. Their faults were seen in the decoders, and not in whole files | [Parquet](bugs/parquet-decoders-misread-rare-layouts.md) |
 | 15db60bc, ec8a2e36, 87f58165, 40e845e3, 4bd0acaf, c8c40b05, c5a2e133, 3471a58c, 4ead139f, be7dc7cb, aa7a9d9c, 2ab7edde, cd15e254, 50c1d75f, b9673bed, 648af7eb, 01b12043, 4ec6ab04, 5d78e449 | Each is small | [The rest](bugs/small-wrong-answers-that-trino-had-fixed.md) |
 
 ### Left
@@ -52,11 +52,11 @@ An example of each was seen to go wrong before its cure, except for 00bf00f2 and
 | Many, such as 3316c6c2, 545918eb, 25ef234f, 708ed218, 85b0df58, 1c0deac0, 849b588b and bb8d8d1d | Their subjects name faults that we had already mended. Our tests of those pass; Trino's own examples were not all run |
 | 470dc885, bdee9f3b, 55768d5b, 1ac2743e, 4b0e3bdf, and those about tiles, salting and shredded variants | They mend code that came after 483. We wrote a cure for 4b0e3bdf before we saw that 483 never deals out a cross join's rows, and removed it |
 | 17cc0504, e754e25e, 6b3959d8, 234be372, 0b307099, b735b535, ea6ca09a, 282c649e, dd1a5d5b, ae6bc2eb, f0a86ffc, 4bff3c02, 8ba36014, and those about spatial joins and materialized views | They need what Weft lacks or has switched off: check constraints, pushed updates, answers from partitions, retries of tasks, index joins, Iceberg's page indexes, a reader's zone, RE2J, or ORC files that were not written for Iceberg |
-| 6e31aa6b, 030b40e2, 89d09f46, ea2c3b66, edf3bc08, 8cb10ba2, e7a4c723, a71ea8a2 | Our examples gave the right answer or an error. For the last two, which pad maps and rows in `UNNEST`, we tried only one |
+| 6e31aa6b, 030b40e2, 89d09f46, ea2c3b66, edf3bc08, 8cb10ba2 | Our examples gave the right answer or an error |
 | 9759300f, 2b2388f6, 882fe854, b0f50eb6, 4cb0e877 | Read, and not run. They need related dictionaries with different ids in one page, a decimal column over a file's plain integers, two numberings in one task (which our check of `MERGE` tells apart), 1,024 stages, or a connector that computes projections |
 | ce45fd74, 40f3dda7 | A local time that comes twice is the later moment east of Greenwich, where a literal takes the earlier. Both are that time, and a change would move users' rows |
 | 838ae886, e335dc13, 915bcaff, 3fc82158, 1d036632, and 484's changes to JSON | They choose another convention: NaN as the greatest `NUMBER`, the places of a negative `format_number`, ties, last bits and quotes |
-| Parts of 3471a58c, 4ead139f and 3ccaaa97 | `cosine_similarity` of maps is still NaN for values such as 1e200. `inverse_beta_cdf` keeps its absolute error of 1e-9, and `numeric_histogram` may merge other buckets near 1e308 |
+| Part of 3ccaaa97 | `numeric_histogram` may merge other buckets near 1e308 |
 | Those that turn one error into another, or mend a failure, such as 887ac8ad, eac613da and 2413bb9b | No answer is wrong. We took only the one that made every `OVERLAPS` of columns fail, which we met by chance |
 
 ## Draws
@@ -70,11 +70,28 @@ An example of each was seen to go wrong before its cure, except for 00bf00f2 and
 Trying shapes found one that we did not see among Trino's fixes: avoiding a cross join moved a join's draw above later joins.
 Two of our first examples could not fail. `1 BETWEEN r AND r` holds half the time for one toss and for two, so they now use values for which one draw gives all rows or none.
 
-A subquery is not drawn anew for each outer row where Trino turns it into a join: its draws are made once for each of its own rows. SQL does not say how often a subquery is evaluated, and the alternative is to refuse most such subqueries.
+A subquery is not drawn anew for each outer row where Trino turns it into a join: its draws are made once for each of its own rows. Each outer row's value still has the right distribution, but outer rows with one key share it.
+For 200 outer rows with two keys, `(SELECT max(random()) FROM s WHERE s.k = o.k)` gives 2 values here and 200 in DuckDB 1.5. This is a real difference, and it stays.
+To draw for each pair, every projection would have to be moved above the join. To refuse would break the subqueries whose outer keys are unique, which are right. The usual way to pick a random partner, `ORDER BY random() LIMIT 1`, is refused already. A join with the draw above it gives one for each pair.
 
 ## Stored versions
 
 A cure of a scalar function changes what an old version's `TRANSFORM` computes. Format 4 had met that with a flag and a test inside two mends. With about forty such mends, one would be forgotten.
 So a mend names its format, and the agent itself calls the original on a thread that computes for an older version. The flag became the format's number.
-Only the trimming and reversing of a `CHAR` change texts in many rows, and so the categories. They refuse `TRAIN` until a `REFIT`, as the casts of format 4 do. The others change a few rows, as new data would.
+Only the trimming and reversing of a `CHAR` change texts in many rows, and so the categories. They refuse `TRAIN` until a `REFIT`, as the casts of format 4 do. We took the others for a few rows of new data, [which was wrong](bugs/mended-functions-moved-held-out-rows.md).
 The check is one look at a scoped value in each call. Its cost was not measured.
+
+## A second reading
+
+Someone who did not write the mends tried them.
+
+| What was tried | What it showed |
+|---|---|
+| `DifferentialTest`, which had not been run | The cure of [one key in a page](bugs/join-dropped-a-page-of-one-key.md) made a join fail if that key was NULL. It hid the shortcut only after the partners had been looked up for it, and now hides it before |
+| Six models that 45dc9e81 trained in Sydney, with `CHAR`s, zones, decimals, `NUMBER`s and `inverse_beta_cdf` in a query or a `TRANSFORM` | All predict the same bits. But [only changed texts refused `TRAIN`](bugs/mended-functions-moved-held-out-rows.md). Our first cure missed a cast in the query, since formulas skip widening casts |
+| Twenty shapes of `UNNEST` that pad maps or rows (e7a4c723, a71ea8a2) | [Internal errors](bugs/padded-maps-and-rows-failed-inside.md), and only where one `UNNEST` feeds another |
+| Nine folders of decimals: in 16 bytes, as binaries and integers in each delta encoding, and beside a file of plain integers | Eight give the right sums with and without filters. `BYTE_STREAM_SPLIT` is refused, as DuckDB refuses it |
+| 4 million rows joined to 100 by `IS NOT DISTINCT FROM` | Without its filter the join compares all pairs: 4.7 and 5.4 s of CPU, against 0.08 and 0.14 s in 45dc9e81. The filter is back, and only a key with nothing but NULLs gives it up |
+| A cosine of ordinary arrays | The cure read both arrays once more. It now looks at their first elements and at the result, and 490,000 pairs of 384 take 0.4 to 0.5 s, against 0.5 to 0.6 s in 45dc9e81, on a busy machine |
+| `cosine_similarity` of maps, and `inverse_beta_cdf` | Maps are scaled as arrays are. The inverse halves the range of a double's bits 62 times. Of twelve known quantiles, five were right to eleven digits before, and all are now |
+| The new code and tests beside Trino's fixes, by reading and by runs of six equal words | The beginning of a day and `$history` followed Trino's steps, and about twenty examples, three messages and a comment were Trino's or nearly so. They were written anew. What is still alike is a rule or a single call: the places of a quotient, the limits of the beta distribution, a clamp, and `BigInteger` for a padded decimal |

@@ -219,6 +219,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A time of day was taken to be later than 23:59:59.999](time-of-day-compared-with-the-last-second.md) |  | fixed |
 | WRONG | [A timestamp plus a very long interval wrapped round](timestamp-plus-a-long-interval-wrapped-round.md) |  | fixed |
 | WRONG | [A timestamp that was compared with a constant with a zone passed other rows than with a column](timestamps-compared-with-a-zone.md) | D9 | fixed |
+| WRONG | [After the upgrade, rows with a mended time or number changed sides in silence](mended-functions-moved-held-out-rows.md) |  | fixed |
 | WRONG | [Trimming other characters off a `CHAR` took its spaces too](trimmed-char-lost-its-spaces.md) | D213 | fixed |
 | WRONG | [date_trunc compared with a constant in the last year of its type gave a wrong answer, or failed](truncated-time-compared-with-the-last-year.md) |  | fixed |
 | WRONG | [`TRY_CAST` and `TRY` turned a refusal of memory into NULL, which an `INSERT` then stored](try-cast-took-a-refusal-of-memory-for-null.md) | J1 | fixed |
@@ -506,6 +507,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A short outage of a catalog service failed a job](outage-of-a-catalog-service-failed-a-job.md) |  | fixed |
 | PROMISE | [A run that overdrew its node's memory by a trifle left too little for its job's own checks](overdraft-took-the-memory-of-a-jobs-checks.md) |  | fixed |
 | PROMISE | [Weft refused to import its own export of a very wide model](own-export-of-a-wide-model-was-refused.md) | F12 | fixed |
+| PROMISE | [Maps and rows that `UNNEST` padded with NULL got an internal error](padded-maps-and-rows-failed-inside.md) |  | fixed |
 | PROMISE | [`predict` in a row pattern failed with an internal error](predict-in-a-row-pattern-got-an-internal-error.md) |  | fixed |
 | PROMISE | [The printed form of a quantile model was judged by the squared error](printed-quantile-model-was-judged-otherwise.md) | F12 | fixed |
 | PROMISE | [A refit overlooked some new formulas, and started afresh for some old ones](refit-misjudged-formulas.md) |  | fixed |

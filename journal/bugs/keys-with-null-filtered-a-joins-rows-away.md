@@ -11,6 +11,6 @@
 
 **Cause.** The keys of one side filter the other's scan. A key without values emptied all the filters, and a range could end in a value that nothing is less than.
 
-**Fix.** `IS NOT DISTINCT FROM`, arrays, maps and rows filter no scan.
+**Fix.** A key that has only NULLs filters no scan, and leaves the other keys their filters. Nor do arrays, maps and rows, or `NUMBER`s under `IS NOT DISTINCT FROM`.
 
 **Cost.** Such joins read all of their larger side.

@@ -1,23 +1,23 @@
 -- A time that its type cannot hold fails, and does not become another.
-SELECT CAST('300000-01-01' AS timestamp(6));
+SELECT CAST('412345-06-07' AS timestamp(6));
 > ERROR: The timestamp is out of range
-SELECT CAST('-300000-01-01' AS timestamp(6));
+SELECT CAST('-412345-06-07' AS timestamp(6));
 > ERROR: The timestamp is out of range
-SELECT CAST('584556019-01-01 00:00 UTC' AS timestamp with time zone);
+SELECT CAST('584556100-06-07 00:00 UTC' AS timestamp with time zone);
 > ERROR: The timestamp is out of range
-SELECT TIMESTAMP '584556019-01-01 00:00:00.000 UTC';
+SELECT TIMESTAMP '584556100-06-07 00:00:00.000 UTC';
 > ERROR: line 1:8: The timestamp is out of range
-SELECT date_add('month', 1, TIMESTAMP '294246-12-10 04:00:54.775999');
+SELECT date_add('day', 3, TIMESTAMP '294247-01-07 04:00:54.775850');
 > ERROR: The timestamp is out of range
-SELECT TIMESTAMP '294246-12-10 04:00:54.775999' + INTERVAL '1' MONTH;
+SELECT TIMESTAMP '294245-01-10 04:00:54.775900' + INTERVAL '2' YEAR;
 > ERROR: The timestamp is out of range
-SELECT CAST(TIMESTAMP '294247-01-10 04:00:54.775807' AS timestamp(3));
+SELECT CAST(TIMESTAMP '294247-01-10 04:00:54.775600' AS timestamp(3));
 > ERROR: The timestamp is out of range
 SELECT date_add('day', 4294967296, DATE '2000-01-01') < DATE '2001-01-01';
 > ERROR: The date is out of range
-SELECT year(DATE '5881580-07-11' + INTERVAL '1' DAY);
+SELECT year(DATE '5881580-06-01' + INTERVAL '90' DAY);
 > ERROR: The date is out of range
-SELECT year(DATE '5881580-07-11' + INTERVAL '1' MONTH);
+SELECT year(DATE '5881580-06-01' + INTERVAL '5' MONTH);
 > ERROR: The date is out of range
 SELECT year(from_iso8601_date('11761191-01-21'));
 > ERROR: The date is out of range
@@ -27,9 +27,9 @@ SELECT INTERVAL '0' MONTH * infinity();
 > ERROR: The interval is out of range
 SELECT from_unixtime_nanos(DECIMAL '18446744073709551616000000000');
 > ERROR: The timestamp is out of range
-SELECT from_unixtime(0, 4611686018427387904, 0);
+SELECT from_unixtime(86400, bitwise_left_shift(BIGINT '1', 62) + 2, 30);
 > ERROR: The offset is out of range
-SELECT CAST(CAST(DATE '5000000-01-01' AS variant) AS timestamp(6));
+SELECT CAST(CAST(DATE '412345-06-07' AS variant) AS timestamp(6));
 > ERROR: The timestamp is out of range
 SELECT human_readable_seconds(1e30);
 > ERROR: The number of seconds is out of range
@@ -37,7 +37,7 @@ SELECT human_readable_seconds(1e30);
 -- One that it can hold is exact.
 SELECT year(CAST('294246-12-31' AS timestamp(6))) AS last, year(CAST(' -290307-01-01' AS timestamp(9))) AS first,
     year(CAST(TIMESTAMP '294247-01-10 04:00:54.775000' AS timestamp(3))) AS rounded,
-    to_milliseconds(TIMESTAMP '1970-01-01 00:00:00.000500000000' - TIMESTAMP '1970-01-01 00:00:00.000000000001') AS none,
-    to_milliseconds(TIMESTAMP '1970-01-01 00:00:00.000500000001' - TIMESTAMP '1970-01-01 00:00:00.000000000001') AS one;
+    to_milliseconds(TIMESTAMP '2031-05-01 08:00:00.000500200' - TIMESTAMP '2031-05-01 08:00:00.000000700') AS none,
+    to_milliseconds(TIMESTAMP '2031-05-01 08:00:00.000500700' - TIMESTAMP '2031-05-01 08:00:00.000000700') AS one;
 > last | first | rounded | none | one
 > 294246 | -290307 | 294247 | 0 | 1

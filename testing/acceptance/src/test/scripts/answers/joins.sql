@@ -98,6 +98,18 @@ CREATE TABLE narrow AS SELECT * FROM (VALUES (BIGINT '1', CAST(NULL AS integer),
 SELECT count(*) AS n FROM wide JOIN narrow ON wide.k = narrow.k AND wide.absent IS NOT DISTINCT FROM narrow.absent;
 > n
 > 1000
+SELECT count(*) AS n FROM wide JOIN narrow ON wide.k IS NOT DISTINCT FROM narrow.k AND wide.absent IS NOT DISTINCT FROM narrow.absent;
+> n
+> 1000
+SELECT count(*) AS n FROM wide JOIN narrow ON wide.absent IS NOT DISTINCT FROM narrow.absent;
+> n
+> 20000
+SELECT count(*) AS n FROM wide JOIN narrow ON ARRAY[wide.absent] IS NOT DISTINCT FROM ARRAY[narrow.absent];
+> n
+> 20000
+SELECT count(*) AS n FROM wide JOIN narrow ON CAST(IF(id < 7, nan(), -id) AS number) IS NOT DISTINCT FROM CAST(narrow.point[1] AS number);
+> n
+> 7
 SELECT count(*) AS n FROM wide JOIN narrow ON wide.point < narrow.point;
 > n
 > 5
@@ -123,6 +135,10 @@ SELECT count(*) AS n, count(DISTINCT a.id) AS left_rows, max(b.id) AS last
 FROM (SELECT id, k FROM (SELECT id FROM wide WHERE id < 3), (SELECT min(k) AS k FROM narrow)) a JOIN (SELECT id, 1 + id / 8192 AS k FROM wide) b ON a.k = b.k;
 > n | left_rows | last
 > 24576 | 3 | 8191
+-- The one key of a page may be NULL.
+SELECT count(*) AS n, count(b.k) AS partners FROM wide a LEFT JOIN narrow b ON a.absent = b.k;
+> n | partners
+> 40000 | 0
 RESET SESSION spill_enabled;
 RESET SESSION join_reordering_strategy;
 RESET SESSION join_distribution_type;

@@ -75,3 +75,15 @@ FROM (VALUES 1, 2) t(i) ORDER BY i;
 > listed | entry
 > true | 1
 > false | NULL
+
+-- The inner UNNEST gets its maps and rows in parts of one block, and pads each part with a NULL.
+CREATE TABLE nested AS SELECT transform(sequence(1, 3000), i -> ARRAY[MAP(ARRAY['a'], ARRAY[i])]) AS maps,
+    transform(sequence(1, 3000), i -> ARRAY[ROW(ROW(i))]) AS pairs;
+> changed: 1
+SELECT count(*) AS n, sum(element_at(m, 'a')) AS total FROM nested, UNNEST(maps) a(some_maps), UNNEST(some_maps, ARRAY[1, 2]) t(m, place);
+> n | total
+> 6000 | 4501500
+SELECT count(r) AS n, max(place) AS last
+FROM (SELECT r, row_number() OVER () AS place FROM nested, UNNEST(pairs) a(some_rows), UNNEST(some_rows, ARRAY[1, 2]) t(r, padding));
+> n | last
+> 3000 | 6000

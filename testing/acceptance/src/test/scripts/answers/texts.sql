@@ -5,7 +5,7 @@ FROM (VALUES CAST('* sale *' AS char(12))) t(s);
 > [* sale ] | [ sale ] | [* sale]
 
 -- A CHAR has no spaces at its end, and its length counts characters.
-SELECT reverse(CAST(' a' AS char(2))) = CAST('a' AS char(2)) AS same, length(CHAR '😀') AS one;
+SELECT reverse(CAST('  top' AS char(5))) = CAST('pot' AS char(5)) AS same, length(CHAR '😀') AS one;
 > same | one
 > true | 1
 
@@ -13,8 +13,8 @@ SELECT hamming_distance('a' || chr(0) || 'b', 'axb') AS one, hamming_distance(ch
 > one | none
 > 1 | 0
 SELECT hamming_distance(chr(0), 'ab');
-> ERROR: The input strings to hamming_distance function must have the same length
+> ERROR: hamming_distance needs two texts of one length
 SELECT length(lpad('', 1073741825, '😀'));
 > ERROR: The length of the padded text is out of range
-SELECT from_utf8(x'ff', -4294967231);
+SELECT from_utf8(x'61c0', codepoint('#') - 8589934592);
 > ERROR: Invalid replacement character

@@ -34,5 +34,6 @@ WITH s AS (SELECT id FROM small LIMIT 3) SELECT count(*) AS n FROM (TABLE t UNIO
 > n
 > 6
 
-WITH RECURSIVE r(a, b) AS (SELECT 1 AS a, 10 AS b UNION ALL CORRESPONDING SELECT b, a + 1 AS a FROM r WHERE a < 3) SELECT * FROM r;
-> ERROR: line 1:51: A recursive query cannot use CORRESPONDING; list its step's columns in order
+WITH RECURSIVE loan(day, debt) AS (
+SELECT 0 AS day, 90 AS debt UNION ALL CORRESPONDING SELECT debt - 30 AS debt, day + 1 AS day FROM loan WHERE day < 3) SELECT * FROM loan;
+> ERROR: line 2:29: A recursive query cannot use CORRESPONDING; list its step's columns in order

@@ -116,11 +116,10 @@ FROM (VALUES 1, 2, 3) t(i) ORDER BY i;
 > 2 | 3 | 3
 > 3 | 5 | 6
 
--- The first way through the pattern adds a value to a long list and then fails. The second does not see that value.
-SELECT way FROM UNNEST(sequence(1, 1027)) t(id) MATCH_RECOGNIZE (
-    ORDER BY id MEASURES IF(count(second.id) = 1, 'second', 'first') AS way
-    PATTERN (^ common+ (first | second) common)
-    DEFINE first AS id = 1026, second AS id = 1026,
-        common AS id <> 1026 AND cardinality(multimap_agg(IF(id <= 1024 OR CLASSIFIER() = 'FIRST', 'long', 'short'), id)['long']) <= 1024);
-> way
-> second
+-- At each row an attempt tries a decoy, which joins the first row's list and so fails. The other attempts do not see its value.
+SELECT rows_matched, spares FROM UNNEST(sequence(1, 1100)) t(n) MATCH_RECOGNIZE (
+    ORDER BY n MEASURES count(*) AS rows_matched, count(spare.n) AS spares
+    PATTERN (^ checked+ (decoy | spare) checked $)
+    DEFINE checked AS multimap_agg(n = 1 OR CLASSIFIER() = 'DECOY', n)[true] = ARRAY[1]);
+> rows_matched | spares
+> 1100 | 1

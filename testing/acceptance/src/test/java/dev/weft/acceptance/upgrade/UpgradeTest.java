@@ -99,6 +99,7 @@ final class UpgradeTest {
                 }
                 if (release.equals("45dc9e81")) {
                     anOldTransformTrimsAsItDid(cluster, admin);
+                    rowsOfAMovedMidnightDoNotChangeSidesInSilence(cluster, admin);
                 }
             }
         }
@@ -152,6 +153,36 @@ final class UpgradeTest {
                 .hasMessageContainingAll("'word'", "since the upgrade", "REFIT");
         assertThat(sql.rows("ALTER MODEL trimmed REFIT").toString()).contains("word: starts afresh");
         sql.execute("TRAIN MODEL trimmed FOR 1 ITERATIONS");
+    }
+
+    /** The old build began 5 October an hour early in Sydney, and a row without an id is hashed by its values. */
+    private static void rowsOfAMovedMidnightDoNotChangeSidesInSilence(LocalCluster cluster, Sql sql) {
+        sql.execute("""
+                CREATE TABLE week AS SELECT date_add('day', i % 8, DATE '2025-10-01') AS d, i % 7 * 1e0 AS x, i * 1e0 AS y
+                FROM UNNEST(sequence(1, 300)) t(i)""");
+        String midnight = "CAST(d AS timestamp with time zone) AS t, x, y";
+        String transformed = "TRANSFORM (%s) AS SELECT d, x, y FROM week".formatted(midnight);
+        importZoned(cluster, sql, "berlin", "Europe/Berlin", transformed);
+        importZoned(cluster, sql, "in_transform", "Australia/Sydney", transformed);
+        importZoned(cluster, sql, "in_query", "Australia/Sydney", "AS SELECT %s FROM week".formatted(midnight));
+
+        sql.execute("TRAIN MODEL berlin FOR 1 ITERATIONS");
+        for (String model : List.of("in_transform", "in_query")) {
+            assertThatThrownBy(() -> sql.execute("TRAIN MODEL %s FOR 1 ITERATIONS".formatted(model)))
+                    .hasMessageContainingAll("'t'", "since the upgrade", "REFIT");
+            assertThat(sql.rows("ALTER MODEL %s REFIT".formatted(model)).toString())
+                    .contains("holdout: split anew");
+        }
+    }
+
+    private static void importZoned(LocalCluster cluster, Sql sql, String model, String zone, String input) {
+        sql.execute("SET TIME ZONE '%s'".formatted(zone));
+        sql.execute("""
+                CREATE MODEL %s WITH (label = 'y', task = 'regression', hidden = ARRAY[4], activation = 'relu', optimizer = 'adam', batch_size = 32, holdout = 0.3)
+                %s""".formatted(model, input));
+        sql.execute("SET TIME ZONE LOCAL");
+        Path export = StoredCluster.FIXTURES.resolve("45dc9e81/zoned.safetensors");
+        cluster.weft("import", model, export.toAbsolutePath().toString()).orThrow();
     }
 
     /** A view with such a cast takes the place of the model's table. */

@@ -89,10 +89,10 @@ final class SourceQueries {
                 .toList();
     }
 
-    /** The positions of the columns whose texts a release of that format computed otherwise. */
-    List<Integer> withChangedTexts(FrozenQuery source, int format) {
-        return translated(
-                () -> engine().withChangedTexts(statement(source, source.query().sql()), format));
+    /** The positions of the columns whose values a release of that format computed otherwise. */
+    List<Integer> withChangedValues(FrozenQuery source, int format) {
+        return translated(() ->
+                engine().withChangedValues(statement(source, source.query().sql()), format));
     }
 
     /** The types that a model's own query had for one job. Those over attached tables were recorded, since the tables may be gone. */

@@ -78,12 +78,12 @@ final class TypeChanges {
                 .reduce(TypeChange::and);
     }
 
-    /** A version of an earlier release may have been trained on texts that some casts and functions no longer give, in its query or in its TRANSFORM. */
+    /** A version of an earlier release may have been trained on values that some casts and functions no longer give, in its query or in its TRANSFORM. */
     private Optional<TypeChange> ofUpgrade(Map<String, String> types, List<SourceColumn> columns) {
         if (last.source().isOfThisRelease()) {
             return Optional.empty();
         }
-        List<String> cut = queries.withChangedTexts(today, last.source().format()).stream()
+        List<String> cut = queries.withChangedValues(today, last.source().format()).stream()
                 .map(position -> columns.get(position).name())
                 .toList();
         Predicate<String> isCut = name -> cut.stream().anyMatch(ColumnSpelling.matching(name));
@@ -96,7 +96,7 @@ final class TypeChanges {
         List<String> altered = transform.isEmpty()
                 ? encoding.columns().stream().filter(isCut).toList()
                 : Stream.concat(
-                                compiled(encoding.columns(), input).withChangedTexts().stream(),
+                                compiled(encoding.columns(), input).withChangedValues().stream(),
                                 encoding.columns().stream()
                                         .filter(name -> !cut.isEmpty()
                                                 && compiled(List.of(name), input).columnsRead().stream()
@@ -106,10 +106,8 @@ final class TypeChanges {
                         .toList();
         return altered.stream()
                 .findFirst()
-                .map(name -> new TypeChange(
-                        "'%s' is a text that is cut or trimmed otherwise since the upgrade".formatted(name),
-                        altered,
-                        false));
+                .map(name ->
+                        new TypeChange("'%s' is computed otherwise since the upgrade".formatted(name), altered, false));
     }
 
     private RowExpressions.Projection compiled(List<String> wanted, List<ColumnMetadata> input) {

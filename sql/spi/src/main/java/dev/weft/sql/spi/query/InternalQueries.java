@@ -28,8 +28,8 @@ public interface InternalQueries {
     /** Does as {@link #formulas} does, but a digest also depends on each stored column's table, and on how that is joined. */
     List<Set<String>> formulasWithOrigins(InternalQuery query);
 
-    /** The positions of the columns whose texts a release of that format computed otherwise. It does not run the query. */
-    List<Integer> withChangedTexts(InternalQuery query, int format);
+    /** The positions of the columns whose values a release of that format computed otherwise. It does not run the query. */
+    List<Integer> withChangedValues(InternalQuery query, int format);
 
     /** A query's failure and its causes, outermost first, each as the type that it had on the node that threw it. */
     List<RemoteFailure> causesOf(Throwable failure);

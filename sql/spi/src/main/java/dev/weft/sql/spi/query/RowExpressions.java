@@ -23,13 +23,13 @@ public interface RowExpressions {
      * @param types of the wanted columns
      * @param columnsRead the positions in the input of the columns that they use, in ascending order
      * @param untouched those of the wanted columns that are just the input's columns of the same names
-     * @param withChangedTexts those of the wanted columns whose texts today's release computes otherwise
+     * @param withChangedValues those of the wanted columns whose values today's release computes otherwise
      * @param function from a page of all of the input's columns to one of the wanted columns, for one thread
      */
     record Projection(
             List<Type> types,
             List<Integer> columnsRead,
             List<String> untouched,
-            List<String> withChangedTexts,
+            List<String> withChangedValues,
             UnaryOperator<Page> function) {}
 }

@@ -10,8 +10,8 @@ import com.google.inject.Injector;
 import dev.weft.cluster.base.DataFormat;
 import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.spi.query.RowExpressions;
+import dev.weft.sql.trino.mend.ChangedResults;
 import dev.weft.sql.trino.mend.EarlierRelease;
-import dev.weft.sql.trino.mend.TextMends;
 import dev.weft.training.encoding.ColumnSpelling;
 import io.airlift.slice.Slices;
 import io.trino.Session;
@@ -149,7 +149,7 @@ public final class CompiledExpressions implements RowExpressions {
                         .mapToObj(wanted::get)
                         .toList(),
                 IntStream.range(0, wanted.size())
-                        .filter(column -> hasChangedText(expressions.get(column)))
+                        .filter(column -> hasChanged(expressions.get(column), session))
                         .mapToObj(wanted::get)
                         .toList(),
                 page -> EarlierRelease.computing(format, () -> project(compiled.get(), session, page)));
@@ -254,8 +254,9 @@ public final class CompiledExpressions implements RowExpressions {
                 : value;
     }
 
-    private boolean hasChangedText(Expression expression) {
-        return IrUtils.preOrder(expression).anyMatch(part -> TextMends.hasChangedSince(format, part));
+    private boolean hasChanged(Expression expression, Session session) {
+        return IrUtils.preOrder(expression)
+                .anyMatch(part -> ChangedResults.since(format, session.getTimeZoneKey(), part));
     }
 
     private static TrinoException notOfOneRow(String what) {

@@ -20,7 +20,7 @@ import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.guard.RestrictedQueries;
-import dev.weft.sql.trino.mend.TextMends;
+import dev.weft.sql.trino.mend.ChangedResults;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.plan.FormulasOfColumns;
 import dev.weft.sql.trino.plan.SettingsOfColumns;
@@ -57,6 +57,7 @@ import io.trino.spi.function.Description;
 import io.trino.spi.security.Identity;
 import io.trino.spi.security.SelectedRole;
 import io.trino.spi.session.ResourceEstimates;
+import io.trino.spi.type.TimeZoneKey;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeManager;
 import io.trino.sql.PlannerContext;
@@ -173,9 +174,10 @@ public final class GatewayQueries implements InternalQueries {
     }
 
     @Override
-    public List<Integer> withChangedTexts(InternalQuery query, int format) {
+    public List<Integer> withChangedValues(InternalQuery query, int format) {
         List<Set<String>> plain = formulas(query);
-        List<Set<String>> marked = formulas(query, part -> TextMends.hasChangedSince(format, part));
+        TimeZoneKey zone = TimeZoneKey.getTimeZoneKey(query.settings().timeZone());
+        List<Set<String>> marked = formulas(query, part -> ChangedResults.since(format, zone, part));
         return IntStream.range(0, plain.size())
                 .filter(column -> !plain.get(column).equals(marked.get(column)))
                 .boxed()

@@ -49,7 +49,7 @@ public final class AggregateMends {
                 .toBigInteger());
     }
 
-    /** A full chunk of values stays open until the next value comes, and counts as empty meanwhile. */
+    /** The writer takes the values in the last chunk to be their number modulo 1,024. */
     @Fault(
             is = "`listagg` drops its last 1,024 values if it has a multiple of 1,024",
             cure = "A full chunk is closed before the text is written",

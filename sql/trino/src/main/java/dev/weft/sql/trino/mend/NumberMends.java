@@ -8,10 +8,16 @@ import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
+import io.trino.operator.scalar.MathFunctions;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.MapHashTables.HashBuildMode;
+import io.trino.spi.block.SqlMap;
+import io.trino.spi.type.MapType;
 import io.trino.spi.type.TrinoNumber;
 import io.trino.spi.type.TrinoNumber.BigDecimalValue;
+import io.trino.spi.type.TypeOperators;
+import io.trino.spi.type.VarcharType;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -23,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** Mends functions of numbers. */
 public final class NumberMends {
     private static final int QUOTIENT_SCALE_MIN = 6;
+    private static final int MODERATE_EXPONENT = 200;
+    private static final MapType SPARSE_VECTOR = new MapType(VarcharType.VARCHAR, DOUBLE, new TypeOperators());
 
     private NumberMends() {}
 
@@ -45,8 +53,8 @@ public final class NumberMends {
     }
 
     @Fault(
-            is = "A distance or a cosine of arrays is 0, NaN or infinite if their squares overflow or vanish",
-            cure = "Such arrays are scaled first",
+            is = "A distance or a cosine is 0, NaN or infinite if their squares overflow or vanish",
+            cure = "Such vectors are scaled first",
             test = "numbers")
     @Mend(value = "operator/scalar/ArrayVectorFunctions.euclideanDistance", since = 5)
     public static double distance(MethodHandle original, Block from, Block to) throws Throwable {
@@ -63,7 +71,45 @@ public final class NumberMends {
     @Fault.SameAs("NumberMends.distance")
     @Mend(value = "operator/scalar/ArrayVectorFunctions.cosineSimilarity", since = 5)
     public static @Nullable Double cosine(MethodHandle original, Block first, Block second) throws Throwable {
+        if (hasLength(first) && hasLength(second)) {
+            var cosine = (Double) original.invokeExact(first, second);
+            // An overflow leaves 0 or NaN.
+            if (cosine == null || Math.abs(cosine) > 0) {
+                return cosine;
+            }
+        }
         return (Double) original.invokeExact(moderate(first), moderate(second));
+    }
+
+    /** Sparse vectors often have no key in common, so a cosine of 0 is no sign of an overflow, and their values are looked at. */
+    @Fault.SameAs("NumberMends.distance")
+    @Mend(value = "operator/scalar/MathFunctions.cosineSimilarity", since = 5)
+    public static @Nullable Double cosineOfMaps(
+            MethodHandle original, Object equality, Object hash, SqlMap first, SqlMap second) throws Throwable {
+        return (Double) original.invoke(equality, hash, moderate(first), moderate(second));
+    }
+
+    /** Whether the squares cannot all vanish. The first element nearly always tells. */
+    private static boolean hasLength(Block vector) {
+        for (int place = 0; place < vector.getPositionCount(); place++) {
+            if (Math.getExponent(DOUBLE.getDouble(vector, place)) > -MODERATE_EXPONENT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Values that need no scaling come back as the same block.
+    private static SqlMap moderate(SqlMap vector) {
+        Block values = vector.getRawValueBlock().getRegion(vector.getRawOffset(), vector.getSize());
+        Block scaled = moderate(values);
+        return scaled == values
+                ? vector
+                : new SqlMap(
+                        SPARSE_VECTOR,
+                        HashBuildMode.DUPLICATE_NOT_CHECKED,
+                        vector.getRawKeyBlock().getRegion(vector.getRawOffset(), vector.getSize()),
+                        scaled);
     }
 
     /** The same direction, at a length whose fourth power is an ordinary double. */
@@ -72,7 +118,7 @@ public final class NumberMends {
         for (int place = 0; place < vector.getPositionCount(); place++) {
             exponent = Math.max(exponent, Math.getExponent(DOUBLE.getDouble(vector, place)));
         }
-        if (Math.abs(exponent) < 200 || vector.hasNull()) {
+        if (Math.abs(exponent) < MODERATE_EXPONENT || vector.hasNull()) {
             return vector;
         }
         BlockBuilder scaled = DOUBLE.createFixedSizeBlockBuilder(vector.getPositionCount());
@@ -92,14 +138,31 @@ public final class NumberMends {
         checkCondition(
                 !(least > 0 && least < 1e-150) && !(Math.max(a, b) > 1e12),
                 INVALID_FUNCTION_ARGUMENT,
-                "a, b must be between 1e-150 and 1e12");
+                "A beta distribution cannot be computed for a parameter below 1e-150 or above 1e12");
         return (double) original.invokeExact(a, b, value);
     }
 
-    @Fault.SameAs("NumberMends.beta")
+    /** The bits of positive doubles are in the order of their values, so 62 halvings leave two neighbours. */
+    @Fault(
+            is = "`inverse_beta_cdf` may be off by 1e-9, however small its result",
+            cure = "It is the least double at which `beta_cdf` reaches the share",
+            test = "numbers")
     @Mend(value = "operator/scalar/MathFunctions.inverseBetaCdf", since = 5)
     public static double inverseBeta(MethodHandle original, double a, double b, double share) throws Throwable {
-        return beta(original, a, b, share);
+        if (!(share > 0 && share < 1)) {
+            return (double) original.invokeExact(a, b, share);
+        }
+        long below = 0;
+        long reached = Double.doubleToLongBits(1);
+        while (reached - below > 1) {
+            long middle = (below + reached) >>> 1;
+            if (MathFunctions.betaCdf(a, b, Double.longBitsToDouble(middle)) < share) {
+                below = middle;
+            } else {
+                reached = middle;
+            }
+        }
+        return Double.longBitsToDouble(reached);
     }
 
     @Fault(

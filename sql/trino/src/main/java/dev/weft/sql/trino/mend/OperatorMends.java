@@ -3,10 +3,12 @@ package dev.weft.sql.trino.mend;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.operator.DynamicFilterSourceOperator;
+import io.trino.operator.JoinDomainBuilder;
 import io.trino.operator.PagesIndex;
-import io.trino.operator.join.nonspilling.JoinProbe;
 import io.trino.operator.window.FrameInfo;
 import io.trino.operator.window.RowsFraming;
+import io.trino.spi.Page;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
@@ -48,7 +50,7 @@ public final class OperatorMends {
         int position = FIRST_ROW.get(framing) + row;
         if (rows.isNull(channel, position) || rows.getLong(channel, position) < 0) {
             throw new TrinoException(
-                    StandardErrorCode.INVALID_WINDOW_FRAME, "Window frame offset must not be null or negative");
+                    StandardErrorCode.INVALID_WINDOW_FRAME, "A frame's offset cannot be NULL or below zero");
         }
         return rows.getLong(channel, position);
     }
@@ -78,9 +80,32 @@ public final class OperatorMends {
             is = "A join loses rows if a page has one key throughout, and its first row's partners fill a page",
             cure = "Each row is joined by itself",
             test = "joins")
-    @Mend("operator/join/nonspilling/JoinProbe.areProbeJoinChannelsRunLengthEncoded")
-    public static boolean joinsWholePage(MethodHandle original, JoinProbe probe) {
+    @Mend("operator/join/nonspilling/JoinProbe.hasOnlyRleBlocks")
+    public static boolean joinsWholePage(MethodHandle original, Page keys) {
         return false;
+    }
+
+    /** NULLs are not collected, and one key without values is taken to mean that there were no rows, so the other keys lose theirs. */
+    @Fault(
+            is = "A join by several keys loses rows if one is compared by `IS NOT DISTINCT FROM`, and has only NULLs",
+            cure = "That key filters no scan",
+            test = "joins")
+    @Mend("operator/DynamicFilterSourceOperator.finish")
+    public static void keepOtherKeys(MethodHandle original, DynamicFilterSourceOperator collector) throws Throwable {
+        JoinDomainBuilder[] keys = PrivateField.read(collector, "joinDomainBuilders");
+        if (keys.length > 1
+                && collector.getOperatorContext().getInputPositions().getTotalCount() > 0) {
+            for (JoinDomainBuilder key : keys) {
+                if (key != null
+                        && PrivateField.<Integer>read(key, "distinctSize") == 0
+                        && key.build().isNone()) {
+                    key.disableMinMax();
+                    PrivateField.of(JoinDomainBuilder.class, "collectDistinctValues")
+                            .set(key, false);
+                }
+            }
+        }
+        original.invoke(collector);
     }
 
     @Fault(
@@ -94,5 +119,22 @@ public final class OperatorMends {
                 ? run.getValue().copyPositions(new int[length], 0, length)
                 : array;
         return (long) original.invokeExact(ofElement, plain);
+    }
+
+    /** A block may be a part of a larger one. The NULL that is added to it would be mixed up with the values that follow it there. */
+    @Fault(
+            is = "A lookup in maps that `UNNEST` has padded with NULL gets an internal error",
+            cure = "Maps and rows are copied out of their larger block first",
+            test = "lists")
+    @Mend("spi/block/MapBlock.copyWithAppendedNull")
+    public static Object padMaps(MethodHandle original, Object maps) throws Throwable {
+        Block part = (Block) maps;
+        return original.invoke(part.copyRegion(0, part.getPositionCount()));
+    }
+
+    @Fault.SameAs("OperatorMends.padMaps")
+    @Mend("spi/block/RowBlock.copyWithAppendedNull")
+    public static Object padRows(MethodHandle original, Object rows) throws Throwable {
+        return padMaps(original, rows);
     }
 }

@@ -137,16 +137,17 @@ public final class RewriteMends {
         return showsTwins ? Optional.empty() : original.invoke(rule, join, null);
     }
 
-    /** NULLs are not collected, and a key without values is taken to mean that the side has no rows. */
+    /** NaNs are not collected, and Trino allows for that only in reals and doubles. */
     @Fault(
-            is = "A join by `IS NOT DISTINCT FROM` loses rows where one side has only NULLs",
+            is = "A join of `NUMBER`s by `IS NOT DISTINCT FROM` loses the NaNs",
             cure = "Such a comparison filters no scan",
             test = "joins")
     @Mend("sql/planner/optimizations/PredicatePushDown$Rewriter.joinDynamicFilteringExpression")
     public static boolean canFilterByComparison(
             MethodHandle original, Object rule, Expression condition, Collection<?> left, Collection<?> right)
             throws Throwable {
-        return !(IrExpressions.matchComparison(condition) instanceof Comparison.Identical)
+        return !(IrExpressions.matchComparison(condition) instanceof Comparison.Identical same
+                        && Equality.hasNaN(same.left().type()))
                 && (boolean) original.invoke(rule, condition, left, right);
     }
 

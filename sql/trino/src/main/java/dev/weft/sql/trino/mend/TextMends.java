@@ -51,7 +51,7 @@ public final class TextMends {
     private TextMends() {}
 
     /** Whether this may give other texts, in many rows, than it did in a release of that format. */
-    public static boolean hasChangedSince(int format, Expression expression) {
+    static boolean hasChangedSince(int format, Expression expression) {
         return (format < 4 && isChangedCast(expression)) || (format < 5 && movesSpacesOfChar(expression));
     }
 
@@ -188,7 +188,7 @@ public final class TextMends {
         Failures.checkCondition(
                 first.length == second.length,
                 StandardErrorCode.INVALID_FUNCTION_ARGUMENT,
-                "The input strings to hamming_distance function must have the same length");
+                "hamming_distance needs two texts of one length");
         return IntStream.range(0, first.length)
                 .filter(place -> first[place] != second[place])
                 .count();

@@ -15,16 +15,26 @@ import io.trino.spi.type.LongTimestampWithTimeZone;
 import io.trino.spi.type.TimeZoneKey;
 import java.lang.invoke.MethodHandle;
 import java.time.Instant;
-import java.time.LocalDateTime;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import org.joda.time.DateTimeField;
+import java.util.stream.Stream;
 import org.joda.time.DateTimeZone;
-import org.joda.time.chrono.ISOChronology;
 
 /** Mends the offsets of time zones, and the days on which their clocks change. */
 public final class ZoneMends {
+    /** Most zones did something odd long ago, which is no reason to refit all their models. */
+    private static final Instant USUAL_TIMES_START = Instant.parse("2000-01-01T00:00:00Z");
+
+    private static final Instant USUAL_TIMES_END = Instant.parse("2040-01-01T00:00:00Z");
+
     private ZoneMends() {}
 
     /** Trino takes the zone's offset at midnight in Greenwich. */
@@ -74,18 +84,48 @@ public final class ZoneMends {
         if (zone.getOffset(trinos - MILLISECONDS_PER_DAY) == zone.getOffset(trinos + MILLISECONDS_PER_DAY)) {
             return trinos;
         }
-        DateTimeField period = DateTimeFunctions.getTimestampField(ISOChronology.getInstanceUTC(), unit);
-        long local = period.roundFloor(zone.convertUTCToLocal(millis));
-        // An hour that comes twice is two hours, but a day begins at its first midnight.
-        ZoneOffset preferred = period.getDurationField().getUnitMillis() < MILLISECONDS_PER_DAY
-                ? ZoneOffset.ofTotalSeconds(zone.getOffset(millis) / 1000)
-                : null;
-        return ZonedDateTime.ofLocal(
-                        LocalDateTime.ofInstant(Instant.ofEpochMilli(local), ZoneOffset.UTC),
-                        key.getZoneId(),
-                        preferred)
-                .toInstant()
-                .toEpochMilli();
+        ZonedDateTime time = Instant.ofEpochMilli(millis).atZone(key.getZoneId());
+        return switch (unit.toStringUtf8().toLowerCase(Locale.ROOT)) {
+            case "millisecond", "second", "minute" -> trinos;
+            case "hour" -> time.truncatedTo(ChronoUnit.HOURS).toInstant().toEpochMilli();
+            default -> {
+                long firstDay =
+                        DateTimeFunctions.truncateDate(unit, time.toLocalDate().toEpochDay());
+                yield LocalDate.ofEpochDay(firstDay)
+                        .atStartOfDay(key.getZoneId())
+                        .toInstant()
+                        .toEpochMilli();
+            }
+        };
+    }
+
+    /** Whether the clocks of a zone change between its own midnight and that of Greenwich, so that {@link #midnight} differs from Trino's. */
+    static boolean movesMidnights(TimeZoneKey key) {
+        ZoneId zone = key.getZoneId();
+        return changesOfClocks(zone)
+                .map(change -> change.getDateTimeBefore().toLocalDate())
+                .flatMap(day -> day.minusDays(1).datesUntil(day.plusDays(2)))
+                .anyMatch(day -> {
+                    ZoneOffset trinos =
+                            zone.getRules().getOffset(day.atStartOfDay().toInstant(ZoneOffset.UTC));
+                    return !day.atStartOfDay(trinos).isEqual(day.atStartOfDay(zone));
+                });
+    }
+
+    /** Whether a zone repeats a midnight or moves by a part of an hour, so that {@link #beginning} differs from Trino's. */
+    static boolean movesBeginnings(TimeZoneKey key) {
+        return changesOfClocks(key.getZoneId())
+                .anyMatch(change -> change.getDuration().toMinutesPart() != 0
+                        || (change.isOverlap()
+                                && change.getDateTimeAfter().toLocalTime().equals(LocalTime.MIDNIGHT)));
+    }
+
+    private static Stream<ZoneOffsetTransition> changesOfClocks(ZoneId zone) {
+        ZoneRules rules = zone.getRules();
+        return Stream.iterate(
+                rules.nextTransition(USUAL_TIMES_START),
+                change -> change != null && change.getInstant().isBefore(USUAL_TIMES_END),
+                change -> rules.nextTransition(change.getInstant()));
     }
 
     /** The sign is taken from the hours, which have none if they are zero. In the names under Etc it is reversed. */

@@ -201,7 +201,8 @@ public final class FormulasOfColumns {
             case Reference reference -> of(Symbol.from(reference));
             case Constant constant when ignoresDates && isADate(constant) -> Set.of("date");
             case Cast cast
-            when coercion.canCoerce(cast.expression().type(), cast.type()) -> of(cast.expression(), depth);
+            when coercion.canCoerce(cast.expression().type(), cast.type()) && !isMarked.test(cast) ->
+                of(cast.expression(), depth);
             // A join's USING makes one of these.
             case Coalesce choice
             when joinKeys.contains(Set.copyOf(choice.operands())) ->
