@@ -107,6 +107,16 @@ final class UnusualStatementsTest {
     }
 
     @Test
+    @KnownBug(value = "correlated-subquery-shares-its-draws", failsWith = "different draws")
+    void aCorrelatedSubqueryDrawsForEachOuterRow() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("correlated_draws")) {
+            assertThat(sql.longValue("""
+                    SELECT count(DISTINCT (SELECT max(random()) FROM (VALUES 0, 1) s(k) WHERE s.k = o.k))
+                    FROM (SELECT i % 2 AS k FROM UNNEST(sequence(1, 200)) t(i)) o""")).as("different draws").isEqualTo(200);
+        }
+    }
+
+    @Test
     void aMethodOfAnUngroupedColumnIsRefusedAsSuch() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("ungrouped_method")) {
             assertThatThrownBy(() -> sql.run("SELECT s.length(), count(*) FROM (VALUES ('a', 1)) t(s, g) GROUP BY g"))
