@@ -231,3 +231,24 @@ These replace the shares of time above. They are from `weft bench learning` on 9
 | 4,096 | 0.0015 | 39, 41, 42 | Disturbed, 0.53, 0.56 |
 
 The best rates lay at the ends of the sweep, and with the loss of step 70 as the goal one seed gives 0.74. Plain Adam at 0.001 learned nothing in 80 steps at 2,048. All of this is on the table that we tuned to.
+
+## The main job on the mended recipe
+
+The recipe changed when we mended [layers that die on a weak signal](dead-units.md). To see that the main job still runs and learns, 45dc9e81 and b360e2c9 took turns at
+`taskset -c 0-7 ./weft bench desk --seconds 45 --optimizer muon --seed 7`, on Zen 3 (family 25). That trains 42.5 million parameters in 8 bits, with batches of 4,096. The rows are in the order of the runs.
+
+| Build | Iterations | Seconds | Last loss | Samples a second, steady | Over the whole statement | Peak in float32, GFLOP/s | Whole statement's share of it |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 45dc9e81 | 29 | 46.2 | 0.377 | 3,285 | 2,570 | 699 | 94% |
+| b360e2c9 | 28 | 46.6 | 0.431 | 3,219 | 2,459 | 710 | 88% |
+| 45dc9e81 | 28 | 46.3 | 0.433 | 3,097 | 2,478 | 738 | 86% |
+| b360e2c9 | 25 | 47.3 | 0.382 | 2,781 | 2,166 | 678 | 82% |
+| 45dc9e81 | 28 | 46.6 | 0.433 | 3,159 | 2,460 | 718 | 87% |
+| b360e2c9 | 29 | 46.6 | 0.378 | 3,393 | 2,551 | 683 | 95% |
+
+Every run began at a loss of 2.806. The last loss is that of one batch, so it compares only at the same iteration: 0.433 against 0.431 at the 28th, and 0.377 against 0.378 at the 29th.
+The medians are 3,159 against 3,219 samples a second when steady, and 2,478 against 2,459 over the whole statement. Both differences are smaller than the spread of either build.
+One run of the new build was 12% slower than the release's median, and we do not know why.
+
+The machine was not idle: [a second cluster](witnesses.md#what-it-costs-beside-training) started and trained on other cores for the first minute or so of each two-minute run, which includes the measuring of the peak.
+So the shares are rough. Runs this short also say nothing about what the mend does later in a job.

@@ -207,7 +207,7 @@ That kind of schedule now gives most gateways only copies that name a binding pa
 | One of five forgets, beside a sixth vote | 70,000 | 310,689 | 163,097 | 0 | 170 |
 | Racks, slow disks and recoveries | 20,000 | 47,055 | 76,435 | 0 | 13 |
 
-The last column leaves out the recoveries after all workers were lost. The jury's model ran only its usual 300 schedules of each kind. The cost in speed has not been measured.
+The last column leaves out the recoveries after all workers were lost. The jury's model ran only its usual 300 schedules of each kind. The cost in speed is [below](#what-it-costs-beside-training).
 
 **A new stop.** The first 70,000 ordinary schedules lost nothing, but four stayed stopped (seeds 5486, 34676, 37963 and 39535). In each a resumed leader had made two branches, the holders of the false one had dropped it, and witnesses still named its end. All gateways together used to settle that.
 Now it looks just like gateways that have all forgotten a confirmed change, so the stop is right. The referee had excused a split only between gateways. It now excuses this one too, if a gateway still has all that was confirmed, and demands that a recovery ends it.
@@ -229,3 +229,39 @@ The four seeds that became written-out states now test `Quorum.counts` and `Surv
 **The referee's new excuse** is right for its four schedules. In each, enough witnesses name a lost entry, or are vacant, that it might have been confirmed. So these are stops that 45dc9e81 ended by itself, and the ordinary schedules do not pass by its rules.
 But the excuse was too wide: one retired worker that had seen a false branch would have excused any stop. It now holds only if the witnesses deny the newest log its quorum, also where most gateways have forgotten, and the four seeds are a test.
 Our first try asked whether *any* log had a quorum, and failed one schedule of 10,000 (seed 7309). That log's gateway was rejoining, and rightly waited for a newer one. The rule as it stands passes 20,000.
+
+### What it costs beside training
+
+**Three runs of each build show no cost that stands out from the noise,** so reads still ask the witnesses. The builds differ in much else, so this is not the panel's cost by itself.
+All nodes shared one machine and one disk, with no network between them. The cluster was `weft local start --nodes 8 --gateways 3 --cores-per-node 2 --memory 6G`, on Zen 3 (family 25).
+The builds took turns. Times are in ms, one for each run.
+
+**Commits and reads.** A job trained 11 layers of 1,024 with SGD and batches of 2,048. From its fifth iteration on, one client on other cores sent `COMMENT ON TABLE t IS 'n'` 400 times,
+and then `SELECT x FROM t WHERE x = n` 400 times, to the first gateway. It timed whole statements over HTTP, on a cluster that had just started. [A run of `desk`](recipe.md#the-main-job-on-the-mended-recipe) had eight other cores meanwhile.
+
+| | 45dc9e81 | b360e2c9 |
+|---|---|---|
+| A commit, median | 40.7, 46.6, 48.3 | 45.9, 48.4, 41.3 |
+| A commit, p99 | 99.3, 90.3, 85.5 | 93.5, 98.0, 82.4 |
+| A commit, slowest | 318, 388, 339 | 345, 357, 357 |
+| A read, median | 22.6, 18.5, 21.9 | 18.2, 22.1, 21.2 |
+| A read, p99 | 51.4, 46.3, 45.5 | 42.2, 47.7, 46.6 |
+| A read, slowest | 186, 198, 150 | 232, 243, 202 |
+
+No statement failed, every read was right, the last comment was the one stored, and the job advanced throughout. The slowest read was slower on the new build in all three turns.
+
+**An earlier try** with another client gave figures only for 3dd7eff2, in two runs. Commits had medians of 27 and 40 and a p99 of 48 and 72. Reads had medians of 13 and 14 and a p99 of 28 and 27.
+Its third run, and all three of 45dc9e81, ended when a POST got a reply that was not JSON. That client kept neither the status nor the body. The later one would have printed both, and would have asked again
+after a 429, 502, 503 or 504, as Trino's clients do. It got no such reply in six runs, so **we do not know what that reply was.**
+
+**Lookups and appends** are from `weft bench analysts --train --scale 0.1 --seconds 30 --warm-up 10 --rate 15 --seed 9`, on a cluster of the same shape.
+
+| | 45dc9e81 | 3dd7eff2 |
+|---|---|---|
+| Lookups beside training, median | 33, 26, 28 | 25, 25, 26 |
+| Their p99, with a burst of 100 | 301, 292, 348 | 251, 252, 286 |
+| Their p99, without the burst | 99, 146, 363 | 93, 73, 81 |
+| Appends without training, median | 181, 134, 171 | 147, 138, 141 |
+| Of 30 appends beside training, one a second, the number never answered in time | 19, 14, 17 | 15, 16, 14 |
+
+**So about half of the appends beside training went unanswered, on both builds.** We have not traced that.
