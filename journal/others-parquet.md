@@ -30,7 +30,7 @@ It costs lookups in sorted files that have such an index. In one of 4 million ro
 `ForeignParquet.check` already stood before both connectors. It now also judges the statistics of the columns that a scan or a join filters by, and `ReaderTerms` has the connector ignore them in that file if one is not credible: crossed bounds, more NULLs than there
 is room for, or floating bounds by Polars. We first judged every column that is read, which would have ended all skipping in most of Polars' files. A mend of Trino's predicate would do as well, but is tied to a private method.
 
-A row group whose count of rows is not that of its values is refused both ways. An Iceberg table's manifests are still believed, so a program that copies Polars' bounds into them hides those rows from every engine.
+A row group whose count of rows is not that of its values is refused both ways. An Iceberg table's manifests [may repeat Polars' bounds](#false-bounds-in-a-manifest).
 
 ## Joined files
 
@@ -46,8 +46,21 @@ A folder refuses `time` and `uuid`, which Hive's types lack, and gives durations
 Someone who wrote none of this compared 16 filters, a join's among them, with the same conditions inside `count_if`. The files had 300,000 rows with NaN, both zeros and texts beyond ASCII, and came from Polars (also with small pages, and with the number in a row), pyarrow with an index of pages, DuckDB and fastparquet. In a folder none differed.
 
 **The limit for Iceberg is real, and easily met.** PyIceberg's `add_files` copies Polars' false minimum into the manifest. `x < 100` then finds none of 99 rows, in Weft as in PyIceberg, while pyarrow's file gives all 99. The file is skipped before it is opened, and a manifest does not name its files' writer.
-Such manifests have no counts of NaN, so a fix exists: distrust floating bounds that come without one. It would have to reach into Iceberg's planning, and would end skipping by such columns for other writers too. It is not built, and the manual warns.
+Such manifests have no counts of NaN, so a fix exists: distrust floating bounds that come without one. It would have to reach into Iceberg's planning, and would end skipping by such columns for other writers too. It has since been built, as the last section tells.
 
 Loads of CSV that 45dc9e81 took now ask in cases where the first reading was right: a tab-separated file whose only fractions all have three places and lie between 1 and 1,000, a time such as `22:13-05:00` after a space, and a last row that begins with `sum`, even if it is the only row. Each message names its cure, and we left them.
 
 `TERM` and `HUP` to `weft sql` gave the advice and cancelled the write. An interrupted `weft unload` left no file, but its query, which had yet to give a row, still ran a minute later.
+
+## False bounds in a manifest
+
+The plan was to believe floating bounds only beside a count of NaNs, since we took Weft's own writer to give one. That guess was wrong: Trino counts NaNs in ORC, but passes no counts for Parquet. The plain rule would have ended skipping by floating columns in all of Weft's default tables.
+So a file with Weft's mark in its name is believed too, which also covers the tables that are already stored.
+
+| Option | Verdict |
+|---|---|
+| Mend each user of bounds | There are at least four: Iceberg's evaluator, its index of deletions, the ranges that Trino gives a split for a join's filter, and the statistics. Trino's method is not given the counts |
+| Read each file's footer while planning | It would name the writer, but costs the gateway a request for each file |
+| Drop the bounds in `ManifestReader.open`, through which all of those read | Chosen |
+
+A manifest that is read whole and without a filter keeps its bounds, so that a rewrite takes no sound ones from other engines. The test registers a real file of Polars through Iceberg's Java library, with bounds and no counts. We did not run PyIceberg again, and have not measured what opening more footers costs.

@@ -620,6 +620,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A scan under a `LIMIT` did not notice that its attached file had been replaced](limit-missed-a-replaced-file.md) |  | fixed |
 | WRONG | [An attached folder read joined files of Parquet as the first one alone](attached-folder-read-joined-files-as-the-first.md) | D208 | fixed |
 | WRONG | [A filter on an attached folder lost the pages in which Polars had written a NaN](filter-lost-polars-pages-with-a-nan.md) | D201 | fixed |
+| WRONG | [A filter skipped a file of Polars by the false bounds in an Iceberg manifest](manifest-repeated-polars-false-bounds.md) |  | fixed |
 | WRONG | [A json value came back from unload and load as a string](json-values-did-not-survive-unload.md) | E14 | fixed |
 | WRONG | [A bound of the least number ruled out every truncated partition](least-number-ruled-out-every-truncated-partition.md) |  | fixed |
 | WRONG | [Lists as pandas and DuckDB print them were mangled in an append](lists-with-single-quotes-were-mangled.md) | W3 | fixed |

@@ -615,16 +615,49 @@ final class IcebergFiltersTest {
         sql.execute("CREATE OR REPLACE TABLE newest (b integer) WITH (format_version = 3)");
     }
 
+    /** Polars leaves the pages with a NaN out of its bounds, and all the zeros of this file are in those. */
+    @Test
+    void falseBoundsThatAnotherProgramHasRegisteredHideNoRow() {
+        String table = "t" + tables++;
+        sql.execute(
+                "CREATE TABLE %s (id bigint, d double, r real, place row(x double), changed boolean)".formatted(table));
+        String file = Distribution.sourceRoot() + "/testing/acceptance/src/test/resources/polars-runs.parquet";
+        commitAsAnotherProgram("AddFile", table, file, "120", "d", "r", "place.x");
+
+        checkReads(table, "d < 1", "d = 0", "r < 1", "place.x < 1", "d NOT IN (1, 2)");
+        String join = "SELECT count(*) FROM %s JOIN (SELECT min(d) d FROM %1$s) USING (d)";
+        assertThat(sql.longValue(join.formatted(table))).isEqualTo(19);
+        assertThat(sql.column("SELECT data.d.min FROM \"%s$partitions\"".formatted(table)))
+                .doesNotContain(1.0);
+        checkChanges(table, "d < 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PARQUET", "ORC"})
+    void theFloatingBoundsOfWeftsOwnFilesStillSkipThem(String format) throws IOException {
+        String table = create(format, null, "double", List.of("1e0", "2e0"));
+        try (Stream<Path> files = Files.list(dir.resolve(table + "/data"))) {
+            for (Path file : files.toList()) {
+                Files.delete(file);
+            }
+        }
+
+        assertThat(sql.rows("SELECT id FROM %s WHERE c < 0".formatted(table))).isEmpty();
+    }
+
     private static void deleteByKey(String table, String key, String value) {
+        commitAsAnotherProgram("DeleteByKey", table, key, value);
+    }
+
+    private static void commitAsAnotherProgram(String program, String table, String... arguments) {
         Path libraries = Distribution.launcher().getParent().resolveSibling("lib");
-        Command.run(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        "%1$s/lake/*:%1$s/third-party/*".formatted(libraries),
-                        Distribution.sourceRoot() + "/testing/acceptance/src/test/iceberg/DeleteByKey.java",
-                        dir.resolve(table).toString(),
-                        key,
-                        value)
+        Stream<String> command = Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                "%1$s/lake/*:%1$s/third-party/*".formatted(libraries),
+                "%s/testing/acceptance/src/test/iceberg/%s.java".formatted(Distribution.sourceRoot(), program),
+                dir.resolve(table).toString());
+        Command.run(Stream.concat(command, Stream.of(arguments)).toArray(String[]::new))
                 .orThrow();
     }
 

@@ -29,6 +29,13 @@ record FileMark(String text) {
             .map(Pattern::compile)
             .toList();
 
+    private static final Pattern MARKED_PARQUET = Pattern.compile(MARK + "\\.parquet$");
+
+    /** Whether a path is that of a file of Parquet that Weft wrote, for whichever table. */
+    static boolean isOnParquet(String path) {
+        return MARKED_PARQUET.matcher(path).find();
+    }
+
     static FileMark of(TableMetadata table) {
         return ofTable(identityOf(table));
     }

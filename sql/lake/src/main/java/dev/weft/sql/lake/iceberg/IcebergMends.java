@@ -2,6 +2,7 @@ package dev.weft.sql.lake.iceberg;
 
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.RealType.REAL;
+import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 import static org.apache.iceberg.expressions.Expressions.and;
 import static org.apache.iceberg.expressions.Expressions.in;
 import static org.apache.iceberg.expressions.Expressions.isNull;
@@ -42,11 +43,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.expressions.Bound;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
@@ -221,6 +224,28 @@ public final class IcebergMends {
     @Mend("/org/apache/iceberg/expressions/InclusiveMetricsEvaluator$MetricsEvalVisitor.isNull")
     public static Boolean mayHaveNull(MethodHandle original, Object file, Bound<?> term) throws Throwable {
         return term.ref().name().contains(".") || (Boolean) original.invoke(file, term);
+    }
+
+    /**
+     * A program that counts a file's NaNs has seen its values. One that does not may have copied the bounds of Polars, which leave out
+     * each page with a NaN. Weft counts none in Parquet, but its files are known by their names. A manifest that is read whole and
+     * unfiltered is being listed or rewritten, and stays as it is.
+     */
+    @Fault(
+            is = "A filter skips a file by floating bounds that another program has copied from a false footer",
+            cure = "Such bounds count only beside a count of NaNs, or for a file of Weft's",
+            test = "`IcebergFiltersTest`")
+    @Mend("/org/apache/iceberg/ManifestReader.open")
+    public static Object entries(MethodHandle original, ManifestReader<?> manifest, Schema fields) throws Throwable {
+        var entries = (CloseableIterable<?>) original.invoke(manifest, fields);
+        if (fields.sameSchema(manifest.schema())
+                && alwaysTrue().equals(PrivateFields.read(manifest, ManifestReader.class, "rowFilter"))) {
+            return entries;
+        }
+        return CloseableIterable.transform(entries, entry -> {
+            FloatingBounds.dropDoubtful(entry, manifest.spec().schema());
+            return entry;
+        });
     }
 
     /** Trino shortens a long maximum and raises its last character, which may have no successor. */
