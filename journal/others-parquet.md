@@ -54,7 +54,7 @@ Loads of CSV that 45dc9e81 took now ask in cases where the first reading was rig
 
 ## False bounds in a manifest
 
-The plan was to believe floating bounds only beside a count of NaNs, since we took Weft's own writer to give one. That guess was wrong: Trino counts NaNs in ORC, but passes no counts for Parquet. The plain rule would have ended skipping by floating columns in all of Weft's default tables.
+The plan was to believe floating bounds only beside a count of NaNs, since we took Weft's own writer to give one. That guess was wrong: Trino gives no counts for Parquet, and for ORC none that is zero, which a test showed when we had exempted only Parquet. The plain rule would have ended skipping by floating columns in Weft's own tables.
 So a file with Weft's mark in its name is believed too, which also covers the tables that are already stored.
 
 | Option | Verdict |
@@ -63,4 +63,4 @@ So a file with Weft's mark in its name is believed too, which also covers the ta
 | Read each file's footer while planning | It would name the writer, but costs the gateway a request for each file |
 | Drop the bounds in `ManifestReader.open`, through which all of those read | Chosen |
 
-A manifest that is read whole and without a filter keeps its bounds, so that a rewrite takes no sound ones from other engines. The test registers a real file of Polars through Iceberg's Java library, with bounds and no counts. We did not run PyIceberg again, and have not measured what opening more footers costs.
+We first spared a manifest that is read whole and without a filter, so that a rewrite would take no sound bounds from other engines. But `$partitions` then still gave the false minimum. So no read is spared, and a manifest that Weft rewrites lacks the doubtful bounds for every engine. The test registers a real file of Polars through Iceberg's Java library, with bounds and no counts. We did not run PyIceberg again, and have not measured what opening more footers costs.

@@ -11,6 +11,6 @@
 
 **Cause.** Polars leaves each page with a NaN out of its bounds, and `add_files` copies them into the manifest. The file was skipped before its footer could show who wrote it.
 
-**Fix.** Where a manifest is read for a scan, an entry loses the bounds of each real or double column whose NaNs it does not count, unless Weft wrote the file. [The journal](../others-parquet.md#false-bounds-in-a-manifest) has the options.
+**Fix.** Wherever a manifest is read, an entry loses the bounds of each real or double column whose NaNs it does not count, unless Weft wrote the file. [The journal](../others-parquet.md#false-bounds-in-a-manifest) has the options.
 
-**Cost.** A filter on a floating column opens every file of Parquet that Trino or PyIceberg wrote, and skips by its footer. `$partitions` and `SHOW STATS` lack those bounds.
+**Cost.** A filter on a floating column opens the files that Trino or PyIceberg wrote, and skips by their footers. Metadata tables and statistics lack those bounds, and so does a manifest that Weft has rewritten.

@@ -29,11 +29,11 @@ record FileMark(String text) {
             .map(Pattern::compile)
             .toList();
 
-    private static final Pattern MARKED_PARQUET = Pattern.compile(MARK + "\\.parquet$");
+    private static final Pattern MARKED = Pattern.compile(MARK + "\\.\\w+$");
 
-    /** Whether a path is that of a file of Parquet that Weft wrote, for whichever table. */
-    static boolean isOnParquet(String path) {
-        return MARKED_PARQUET.matcher(path).find();
+    /** Whether a path is that of a file that Weft wrote, for whichever table. */
+    static boolean isOnName(String path) {
+        return MARKED.matcher(path).find();
     }
 
     static FileMark of(TableMetadata table) {

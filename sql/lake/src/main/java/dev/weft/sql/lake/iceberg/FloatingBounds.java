@@ -16,7 +16,7 @@ final class FloatingBounds {
     static void dropDoubtful(Object entry, Schema table) {
         try {
             var file = (ContentFile<?>) PrivateFields.read(entry, entry.getClass(), "file");
-            if (file.location() != null && FileMark.isOnParquet(file.location())) {
+            if (file.location() != null && FileMark.isOnName(file.location())) {
                 return;
             }
             Map<Integer, Long> nans = Objects.requireNonNullElse(file.nanValueCounts(), Map.of());

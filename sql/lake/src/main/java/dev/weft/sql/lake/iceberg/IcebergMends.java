@@ -2,7 +2,6 @@ package dev.weft.sql.lake.iceberg;
 
 import static io.trino.spi.type.DoubleType.DOUBLE;
 import static io.trino.spi.type.RealType.REAL;
-import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 import static org.apache.iceberg.expressions.Expressions.and;
 import static org.apache.iceberg.expressions.Expressions.in;
 import static org.apache.iceberg.expressions.Expressions.isNull;
@@ -228,8 +227,7 @@ public final class IcebergMends {
 
     /**
      * A program that counts a file's NaNs has seen its values. One that does not may have copied the bounds of Polars, which leave out
-     * each page with a NaN. Weft counts none in Parquet, but its files are known by their names. A manifest that is read whole and
-     * unfiltered is being listed or rewritten, and stays as it is.
+     * each page with a NaN. Weft's own files mostly lack that count, but are known by their names.
      */
     @Fault(
             is = "A filter skips a file by floating bounds that another program has copied from a false footer",
@@ -238,10 +236,6 @@ public final class IcebergMends {
     @Mend("/org/apache/iceberg/ManifestReader.open")
     public static Object entries(MethodHandle original, ManifestReader<?> manifest, Schema fields) throws Throwable {
         var entries = (CloseableIterable<?>) original.invoke(manifest, fields);
-        if (fields.sameSchema(manifest.schema())
-                && alwaysTrue().equals(PrivateFields.read(manifest, ManifestReader.class, "rowFilter"))) {
-            return entries;
-        }
         return CloseableIterable.transform(entries, entry -> {
             FloatingBounds.dropDoubtful(entry, manifest.spec().schema());
             return entry;
