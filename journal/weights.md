@@ -48,3 +48,17 @@ On that release, the heavy rows of `KnownAnswersTest` miss by 30 and 29 where 15
 
 Two faults were found: [rows of weight 0 hid duplicates](bugs/weightless-rows-hid-duplicates.md), and [the check for a constant believed one rare label](bugs/one-rare-label-passed-for-an-effect.md).
 One night was withheld as not scored, after the weights had shrunk by 1e40 and the model had been refitted.
+
+**The 14.1 above was a dead network's.** Once [silent units came back](dead-units.md), the same grouped rows predicted 26.2, so D202 breaks again. These are the two regions' predictions after 2,000 iterations, and both should be about 15.
+
+| Recipe | Seed 0 | Seed 1 |
+|---|---|---|
+| The default | 30.8 and 21.6 | 20.4 and 27.2 |
+| Its printed program, edited so that no unit counts as silent | 14.14 for both, to the last digit | 12.86 for both |
+| With GELU | 11.8 and 11.6 | |
+| Batches of 2,048 | 14.8 and 15.1 | |
+| Adam | 8.4 and 13.4 | 15.8 and 15.2 |
+| SGD, at a rate of 0.003 | 15.15 and 15.15 | |
+
+SGD is linear in the gradient, and gets the mean. Muon's step keeps its size however heavy the batch is, so the light rows win: after 3,000 iterations three seeds still gave 17.6 to 23.2.
+Choosing Adam for uneven weights would pass D202, but with a miss of 27% for one seed, so that was not built.
