@@ -399,3 +399,20 @@ To see what such steps are made of, a night of 22 minutes with a fault every min
 
 So the night allows 30 MB to a sum of which one part swings by three times that. We found no leak to mend, and changed neither the limit nor the measure. No ninth night ran, since a pass without a fix would show only luck.
 A measure that leaves out the job's own memory would be the next thing to try, with a second reader.
+
+## The ninth night
+
+It ran with the seed 105146 on four cores of an overloaded machine, and with [the bound on native garbage](bugs/cursors-left-native-memory-to-the-collector.md), but without most other changes of format 5. It now judges the live heap and the direct buffers too. **It failed on two checks.**
+None of 14,437 checked answers was wrong through 29 faults. The starved quiet run managed seven comparisons, all equal, up to version 83,400. We ended it before the last, so `runs` has no record.
+
+| kB a minute, of 500 allowed | Gateway 0 | Gateway 2 |
+|---|--:|--:|
+| Resident memory | 229 | **1,397** |
+| Live heap | 264 | -418 |
+| Direct buffers | -27 | 53 |
+
+The disks grew by **574** beyond what appends explain, which we have not traced. Threads and open files kept their limits.
+
+**It is not the heap.** A review had guessed so, from a shorter run. We read the JVMs' own account every 20 s, and their heaps stood at 891 and 711 MB in every reading that we looked at, from the tenth minute to the end. Gateway 2 stayed near 1,420 MB for 100 minutes, and then gained 100 in ten.
+Of that, 90 lay outside the JVM's account, where the job's blocks are. That fits a larger share of the job, as the other nodes were starved by tests that had just begun, but nothing measured the share.
+The next step is a metric of what a job holds, and a night on a quiet machine. The one with `--threads 4`, which has a large node's collector, has not run.
