@@ -512,7 +512,7 @@ No run showed lost data or wrong rows. **One script showed a wrong model, which 
 | The outside checker, 3 and 2, with passwords, 600 s | 8127768 | 18 | 5,783 of 8,788 | All 45 rules that had something to judge held |
 | The outside checker, 1 and 4, 600 s | 3999160 | 22 | 1,615 of 7,544 | All 44 held. The gateway needed 35 to 60 s for each restart |
 | The outside checker, 3 and 5, 600 s | 4420059 | 14 | 4,182 of 7,233 | All 44 held |
-| `weft faults --nodes 6 --seconds 300 --backups --guarded`, with announced restarts among 16 kinds | 9654827 | 1 | | **No verdict.** Its nodes had one core between them, so the first fault came after 17 minutes |
+| `weft faults --nodes 6 --seconds 300 --backups --guarded`, with announced restarts among 16 kinds | 9654827 | 1 | 1,323 of 2,124 | All 24 kept, **which shows little.** Its nodes had one core between them, and its only fault was a worker's loss of power |
 | `weft faults --nodes 6 --seconds 300 --releases --chores` | 1283788 | | | **Not run,** for want of time |
 
 The first run had kills, pauses, cuts, resets, flipped files and an announced restart, but lost no disk. The second also killed all nodes and two workers, drained one, and had an old and an empty disk.
@@ -520,12 +520,13 @@ The third had an old and a mislaid disk, two gateways down, a long kill, cuts, r
 
 | Scripts of 45dc9e81 | Outcome |
 |---|---|
-| A202 to A204, D201, D203 to D213 | Hold |
+| A202 to A204, D201, D203 to D213, F201, and A205 with `system.predict` | Hold |
 | D202 | **Broken:** 26.2 for 15.0. It is repeatable, and [had held only because its network died](weights.md#what-is-left) |
-| F201, A205, A201, B201 to B204 | No verdict, for want of time |
+| A201, B201 to B204 | No verdict, for want of time |
 
 - **An announced gateway took 178 s to be fit to stop,** in seed 8127768, where the checker allows 180. For the first 112 s it waited for three writes whose clients had left, which are given up after two minutes. The rest was not traced.
 - After both announced changes of leader, `system.nodes` failed with "no gateway has been leading", although one led: once in that run, and for about 25 s in seed 4420059. That error stands for any failure to get the leader's answer. We suspect the load, and did not show it.
 - Reads missed their target once, in seed 8127768, with 18 s during a cut of the leader. A new one led within 3 s, and one read took 26 s.
+- Seed 9654827 missed both targets, with 25 s for a commit and 12 s for a read. The visitors that try its guests' rights got "Error fetching next" 510 times, also before the fault. No rule objected, and that was not traced.
 
 While a gateway was away, we also sent a few queries of `system.nodes` that are in no record.
