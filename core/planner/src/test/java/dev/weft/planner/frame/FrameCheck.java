@@ -93,7 +93,7 @@ final class FrameCheck {
     }
 
     private static Matrix batch(Operator.BatchPart part, int iteration) {
-        Matrix matrix = Matrix.zeros(5, 3 - part.ordinal());
+        Matrix matrix = Matrix.zeros(5, Math.max(1, 3 - part.ordinal()));
         Random random = new Random(31L * iteration + part.ordinal());
         for (int element = 0; element < matrix.rows() * matrix.cols(); element++) {
             float value = part == Operator.BatchPart.FEATURES ? (float) random.nextGaussian() : random.nextFloat();

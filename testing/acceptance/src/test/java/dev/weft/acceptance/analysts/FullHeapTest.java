@@ -176,10 +176,13 @@ final class FullHeapTest {
                 .hasMessageContaining("shorten its arrays, maps or texts");
     }
 
-    /** It would loop two billion times in a library, for each row. */
+    /** It would stay in a library's loops for days, on its first row. */
     @Test
     void aLoopOverNumbersNeitherFreezesTheNodeNorOutlivesItsQuery() {
-        String query = "SELECT sum(beta_cdf(1e30 + n, 1e30, 0.5)) FROM TABLE(sequence(1, 100)) t(n)";
+        String query = """
+                SELECT sum(reduce(sequence(1, 10000), 0e0, (s, i) ->
+                    reduce(sequence(1, 10000), s, (u, j) -> u + inverse_beta_cdf(1e12 - n - i, 1e12 - j, 0.5), u -> u), s -> s))
+                FROM TABLE(sequence(1, 100)) t(n)""";
         CompletableFuture<?> spinning = CompletableFuture.runAsync(
                 () -> {
                     try (Sql own = Sql.connect(cluster.jdbcUrl(0), "spinner")) {

@@ -88,7 +88,7 @@ final class AccountMigrationTest {
     }
 
     private static Put job(long id) {
-        return put(Jobs.PREFIX + id, "{'id':%d,'terms':{'model':'gone','user':'joe'}}".formatted(id));
+        return put(Jobs.PREFIX + id, "{'id':%d,'terms':{'model':'gone','user':'joe','queryId':'q'}}".formatted(id));
     }
 
     private static Put dropped(long revision) {
