@@ -128,7 +128,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A time that was cast to a short text was stored whole and read cut](time-was-stored-beyond-its-text-type.md) | M1 | fixed |
 | LOSS | [`USE` of a name with other letters than ASCII's entered another schema](use-entered-another-schema.md) |  | fixed |
 | LOSS | [One wrong clock ended dropped tables and earlier versions](wrong-clock-ends-history.md) | Q2, M3, L3 | fixed |
-| WRONG | [Outer rows with the same key share a correlated subquery's `random()`](correlated-subquery-shares-its-draws.md) |  | **open** |
+| WRONG | [Outer rows with the same key shared a correlated subquery's `random()`](correlated-subquery-shares-its-draws.md) |  | fixed |
 | WRONG | [Conditions on arrays and rows that hold a NULL or a NaN passed the wrong rows](arrays-with-nulls-were-taken-to-be-in-order.md) |  | fixed |
 | WRONG | [A write to an attached catalog could begin its commit after SETTLE WRITES had succeeded](attached-commit-began-after-the-settling.md) |  | fixed |
 | WRONG | [A commit that had begun in an attached catalog could take effect after SETTLE WRITES](attached-commit-outlives-the-settling.md) |  | fixed |

@@ -107,7 +107,6 @@ final class UnusualStatementsTest {
     }
 
     @Test
-    @KnownBug(value = "correlated-subquery-shares-its-draws", failsWith = "different draws")
     void aCorrelatedSubqueryDrawsForEachOuterRow() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("correlated_draws")) {
             assertThat(sql.longValue("""

@@ -80,7 +80,7 @@ public final class NamedQueryMends {
 
     /**
      * A repeatable query gives the same rows anyway, unless it reads the system's tables. Its ties go by the names of its symbols, which
-     * marks would change.
+     * marks would change. A query that is used once needs a mark only to keep its draws from being repeated for each outer row.
      */
     private boolean needsMarks(Object planner) {
         Map<NodeRef<Table>, Query> uses = PrivateField.read(analysis, "namedQueries");
@@ -92,7 +92,9 @@ public final class NamedQueryMends {
         return (!isRepeatable(planner)
                         || analysis.getTables().stream()
                                 .anyMatch(table -> table.catalogHandle().equals(GlobalSystemConnector.CATALOG_HANDLE)))
-                && (different < uses.size() || uses.values().stream().anyMatch(analysis::isExpandableQuery));
+                && (different < uses.size()
+                        || uses.values().stream().anyMatch(analysis::isExpandableQuery)
+                        || analysis.getResolvedFunctions().stream().anyMatch(function -> !function.deterministic()));
     }
 
     private static boolean isRepeatable(Object planner) {

@@ -1,5 +1,8 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
+
+import io.trino.metadata.Metadata;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.planner.PlanNodeIdAllocator;
 import io.trino.sql.planner.Symbol;
@@ -14,10 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Makes the few kinds of plan node that the mends need. */
-record PlanNodes(PlanNodeIdAllocator ids) {
+/** Makes the few kinds of plan node that our optimizers need. */
+public record PlanNodes(PlanNodeIdAllocator ids) {
     /** The source's columns, and one more. */
-    PlanNode with(PlanNode source, Symbol column, Expression value) {
+    public PlanNode with(PlanNode source, Symbol column, Expression value) {
         return projected(source, source.getOutputSymbols(), column, value);
     }
 
@@ -28,7 +31,17 @@ record PlanNodes(PlanNodeIdAllocator ids) {
                 Assignments.builder().putIdentities(kept).put(column, value).build());
     }
 
-    PlanNode grouped(PlanNode source, List<Symbol> keys, Map<Symbol, AggregationNode.Aggregation> aggregates) {
+    public static AggregationNode.Aggregation call(Metadata metadata, String function, Symbol argument) {
+        return new AggregationNode.Aggregation(
+                metadata.resolveBuiltinFunction(function, fromTypes(argument.type())),
+                List.of(argument.toSymbolReference()),
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
+    }
+
+    public PlanNode grouped(PlanNode source, List<Symbol> keys, Map<Symbol, AggregationNode.Aggregation> aggregates) {
         return AggregationNode.singleAggregation(
                 ids.getNextId(), source, aggregates, AggregationNode.singleGroupingSet(keys));
     }

@@ -2,7 +2,6 @@ package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.BooleanType.BOOLEAN;
-import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 import static io.trino.sql.ir.Booleans.FALSE;
 import static io.trino.sql.ir.Booleans.NULL_BOOLEAN;
 import static io.trino.sql.ir.Booleans.TRUE;
@@ -354,13 +353,7 @@ public record SubqueryComparisons(PlannerContext planner) implements PlanOptimiz
         }
 
         private Aggregation aggregate(String function, Symbol argument) {
-            return new Aggregation(
-                    metadata.resolveBuiltinFunction(function, fromTypes(argument.type())),
-                    List.of(argument.toSymbolReference()),
-                    false,
-                    Optional.empty(),
-                    Optional.empty(),
-                    Optional.empty());
+            return PlanNodes.call(metadata, function, argument);
         }
 
         private static ApplyNode another(

@@ -25,6 +25,7 @@ import java.util.Map;
 /**
  * Gives a {@code WITH} query or a view that a statement uses twice one result. If the query is {@linkplain Steadiness steady}, its
  * aggregates are made exact, and each use is optimized and run by itself. Otherwise its uses become {@link SharedUse}s.
+ * {@link DrawForEachOuterRow} needs the marks of the uses too, so it runs before they are removed.
  */
 public final class OneResult implements PlanOptimizer {
     private final Metadata metadata;
@@ -42,7 +43,7 @@ public final class OneResult implements PlanOptimizer {
     public PlanNode optimize(PlanNode plan, Context context) {
         PlanNode settled = PlanRewrite.bottomUp(plan, new Settling(RepeatedUses.in(plan), context)::settle);
         return PlanRewrite.bottomUp(
-                settled,
+                new DrawForEachOuterRow(metadata).optimize(settled, context),
                 node -> UseMark.at(node).isPresent() ? node.replaceChildren(List.of(UseMark.below(node))) : node);
     }
 

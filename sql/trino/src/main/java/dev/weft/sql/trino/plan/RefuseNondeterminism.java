@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.plan;
 
 import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrUtils;
 import io.trino.sql.planner.ExpressionExtractor;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
@@ -24,6 +25,10 @@ record RefuseNondeterminism() implements PlanOptimizer {
     static boolean isByChance(Call call) {
         return !call.function().deterministic()
                 && !call.function().name().functionName().equals(TRY);
+    }
+
+    static boolean hasChance(Expression expression) {
+        return IrUtils.preOrder(expression).anyMatch(part -> part instanceof Call call && isByChance(call));
     }
 
     @Override

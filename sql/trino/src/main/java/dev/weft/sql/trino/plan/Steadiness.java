@@ -11,8 +11,6 @@ import io.trino.metadata.TableHandle;
 import io.trino.spi.type.DoubleType;
 import io.trino.spi.type.RealType;
 import io.trino.spi.type.Type;
-import io.trino.sql.ir.Call;
-import io.trino.sql.ir.IrUtils;
 import io.trino.sql.planner.ExpressionExtractor;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.plan.AggregationNode;
@@ -64,8 +62,7 @@ final class Steadiness {
         };
         return steady
                 && ExpressionExtractor.extractExpressionsNonRecursive(node).stream()
-                        .flatMap(IrUtils::preOrder)
-                        .noneMatch(part -> part instanceof Call call && RefuseNondeterminism.isByChance(call));
+                        .noneMatch(RefuseNondeterminism::hasChance);
     }
 
     /** The system's tables change from one reading to the next. */
