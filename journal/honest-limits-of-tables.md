@@ -30,7 +30,7 @@ No answer is wrong: the command lists the tables beforehand and asks, and their 
 
 **What an upgrade does not repair.** A deletion in a large Avro file was stored as a position within its part, without the part. It is bit for bit a right deletion of an earlier row, so a repair would have to guess which row to destroy. Likewise a time that ORC stored a second late is a valid time.
 These files lie in the user's storage, where other engines read them and an upgrade should not write. An empty maximum in ORC could be recognised, but only for a text that begins with many times the last character of Unicode, which is no character; we left it.
-A view from before 45dc9e81 has no note of the columns that its sources had. The upgrade could note those of its own day, which would guard against later changes but also bless any swap before it. It would take the engine, which starts after the upgrade. **That half is a fix that we have not built.** Replacing the view does it.
+A view from before 45dc9e81 has no note of the columns that its sources had. `EarlierViews` gives it those of the upgrade's day, or of the backup, before a source can change. A swap before that day left no trace, and stays.
 
 **A list of manifests that is cut between unusual blocks.** Avro has no end mark, and Iceberg records neither the list's length nor, for all writers, its entries. Such a list is byte for byte a whole one whose snapshot miscounts its files, and Iceberg's own library miscounts
 ([the proof](bugs/miscounted-snapshot-can-pass-for-a-shortened-one.md)). So a reader must choose whom to wrong. To refuse all would close sound tables that every other engine reads. To be misread, a file must end exactly at a block's marker, from a writer that neither counts its manifests nor ends blocks as Java, Python, Rust and C++ do. Not run.
@@ -57,7 +57,7 @@ Someone who wrote none of the fixes judged each argument, by reading. The paragr
 | A recovery from an old catalog | Accepted. The bytes are gone, and the operator is told before agreeing |
 | An old release in a newer folder | Accepted. No later code can run there |
 | Deletions in Avro and times in ORC | Accepted. The wrong bytes are valid ones. The empty maximum could be mended, and no real text has it |
-| Older views | No limit, as the text admits. The fix is to note their sources' columns once the engine has started after an upgrade, and it is not built |
+| Older views | No limit, as the text admits. The fix is to note their sources' columns once the engine has started after an upgrade, and it has since been built (`EarlierViews`) |
 | A list of manifests that is cut | Accepted. The two cases have the same bytes |
 | Backups are not encrypted | A choice, and no limit. A passphrase that an operator may give is the known fix, and its loss would then be the operator's own risk. The default is right |
 | A changed password during an outage | Accepted. A gateway that is cut off cannot know, and the old password reaches no table |

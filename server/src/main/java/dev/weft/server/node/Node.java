@@ -27,6 +27,7 @@ import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.AccessExtension;
 import dev.weft.sql.tables.audit.AuditLog;
 import dev.weft.sql.tables.catalog.CatalogQuota;
+import dev.weft.sql.tables.catalog.EarlierViews;
 import dev.weft.sql.tables.history.DroppedTables;
 import dev.weft.sql.tables.history.HistoryKeeper;
 import dev.weft.sql.tables.nodes.NodesExtension;
@@ -115,10 +116,14 @@ final class Node implements AutoCloseable {
         extensions.add(new ModelFiles(cluster, store, feed.feeds(), scorers, access, memory));
         extensions.add(new MatrixExtension());
         extensions.add(new Console());
-        extensions.add(own(new BackupExtension(cluster, store, access, Upgrade.MIGRATION, LakeClassLoader::new)));
+        var views = own(new EarlierViews(cluster.catalog()));
+        extensions.add(
+                own(new BackupExtension(cluster, store, access, Upgrade.MIGRATION, views, LakeClassLoader::new)));
         extensions.add(new LostFilesExtension(cluster.catalog(), store, access));
         var monitor = new Monitor(cluster);
         extensions.add(monitor);
+        // It comes last, since a view may use any of the others.
+        extensions.add(views);
         SqlEngine engine = own(SqlEngine.start(
                 cluster,
                 store,

@@ -69,6 +69,7 @@ final class UpgradeTest {
             if (release.equals("377fade0")) {
                 textsBeyondTheirTypeCountAsTheyRead(admin);
             }
+            oldViewsKeepTheirMeaning(admin);
             Await.until("the old spools are freed", () -> spools.stream().noneMatch(Files::exists));
         }
     }
@@ -101,8 +102,16 @@ final class UpgradeTest {
                     anOldTransformTrimsAsItDid(cluster, admin);
                     rowsOfAMovedMidnightDoNotChangeSidesInSilence(cluster, admin);
                 }
+                oldViewsKeepTheirMeaning(admin);
             }
         }
+    }
+
+    /** Only a view that knows its table's columns can tell that one is lost, and so does not look for it elsewhere. */
+    private static void oldViewsKeepTheirMeaning(Sql sql) {
+        sql.execute("ALTER TABLE shop.orders RENAME COLUMN price TO cost");
+        assertThatThrownBy(() -> sql.run("SELECT * FROM shop.takings"))
+                .hasMessageContaining("shop.orders no longer has the column price");
     }
 
     private void weightsForWholeTimesAreNotPublishedForCutOnes(LocalCluster cluster, Sql sql) {

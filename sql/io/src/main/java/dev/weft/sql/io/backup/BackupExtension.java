@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.catalog.EarlierViews;
 import dev.weft.store.Store;
 import dev.weft.store.backup.Archive;
 import dev.weft.store.backup.FolderTarget;
@@ -27,6 +28,7 @@ public final class BackupExtension implements Extension, AutoCloseable {
     private final ClusterNode cluster;
     private final Store store;
     private final Migration migration;
+    private final EarlierViews views;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("backup-", 0).factory());
     private final Movers movers;
@@ -35,10 +37,16 @@ public final class BackupExtension implements Extension, AutoCloseable {
 
     /** @param lake makes the loader of the libraries for S3, when they are first needed */
     public BackupExtension(
-            ClusterNode cluster, Store store, Access access, Migration migration, Supplier<ClassLoader> lake) {
+            ClusterNode cluster,
+            Store store,
+            Access access,
+            Migration migration,
+            EarlierViews views,
+            Supplier<ClassLoader> lake) {
         this.cluster = cluster;
         this.store = store;
         this.migration = migration;
+        this.views = views;
         Supplier<Movers.Targets> s3 = Suppliers.memoize(() -> loadS3(lake.get()));
         movers = new Movers(
                 cluster,
@@ -67,7 +75,7 @@ public final class BackupExtension implements Extension, AutoCloseable {
                 case BackupOrder.Check(String date) -> backups.check(date);
                 case BackupOrder.Expire(int keep) -> backups.expire(keep);
                 case BackupOrder.Restore restore ->
-                    new Restores(cluster, store, movers, migration, archive, job).restore(restore);
+                    new Restores(cluster, store, movers, migration, views::bound, archive, job).restore(restore);
                 case BackupOrder.RestoreLost _ -> new LostFilesRestore(store, movers, archive, job).run();
             };
         }

@@ -28,7 +28,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,8 +38,17 @@ import java.util.stream.Stream;
 /**
  * Puts a backup, or one part of it, into this cluster. The nodes write its files anew. The gateway then writes the manifests, which must
  * hold the new references, and last the records.
+ *
+ * @param views binds a record to a backup's tables, if it is a view of an earlier release
  */
-record Restores(ClusterNode cluster, Store store, Movers movers, Migration migration, Archive archive, BackupJob job) {
+record Restores(
+        ClusterNode cluster,
+        Store store,
+        Movers movers,
+        Migration migration,
+        BiFunction<Put, Snapshot, Put> views,
+        Archive archive,
+        BackupJob job) {
     String restore(BackupOrder.Restore order) throws IOException, InterruptedException {
         SavedBackup backup = SavedBackup.find(archive, order.date());
         if (order.part().isEmpty()) {
@@ -47,13 +58,15 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
                     backup.listing().setBacks(),
                     RestoreRules.WHOLE,
                     "all",
-                    renamed -> migration.upToDate(backup.format(), RestoreRules.adapted(renamed)));
+                    renamed -> withViewsBound(
+                            migration.upToDate(backup.format(), RestoreRules.adapted(renamed)), _ -> true));
             return "Restored the backup of %s (%s; read: %s)."
                     .formatted(backup.time(), backup.summary(), SavedBackup.readable(job.headway.bytesDone()));
         }
         RestoredPart part = order.part().get();
         BackupListing all = backup.listing();
-        List<Put> records = migration.upToDate(backup.format(), ContentAge.withModelsDated(all.records()));
+        List<Put> records = withViewsBound(
+                migration.upToDate(backup.format(), ContentAge.withModelsDated(all.records())), part.key()::equals);
         BackupListing listing = all.withRecords(part.among(records, backup.time()));
         FileSet files = NeededFiles.under(
                         listing.roots(),
@@ -75,6 +88,13 @@ record Restores(ClusterNode cluster, Store store, Movers movers, Migration migra
                 renamed -> rights.get().appliedTo(renamed.records()));
         return "Restored %s from the backup of %s (files: %d, of %s). Its grants were not restored.%s"
                 .formatted(part.describe(), backup.time(), files.size(), SavedBackup.readable(files.bytes()), note);
+    }
+
+    private List<Put> withViewsBound(List<Put> records, Predicate<String> isRestored) {
+        Snapshot backup = Snapshot.of(records);
+        return records.stream()
+                .map(record -> isRestored.test(record.key()) ? views.apply(record, backup) : record)
+                .toList();
     }
 
     private void bringIn(

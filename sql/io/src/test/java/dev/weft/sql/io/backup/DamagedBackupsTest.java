@@ -270,7 +270,7 @@ final class DamagedBackupsTest {
         cluster.catalog()
                 .update(snapshot -> Transaction.on(snapshot).delete(KEY).build());
         FollowedRestore.run(
-                new Restores(node, store, movers, new Migration(List.of()), archive, job()),
+                new Restores(node, store, movers, new Migration(List.of()), (record, _) -> record, archive, job()),
                 new BackupOrder.Restore(date, Optional.empty()));
         return store.readAll(
                         cluster.catalog().snapshot().get(KEY, FileRef.class).orElseThrow())[0];

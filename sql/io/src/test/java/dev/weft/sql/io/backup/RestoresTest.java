@@ -119,7 +119,13 @@ final class RestoresTest {
         BackupJob job = jobOf(order);
         job.headway.cancel();
         var restores = new Restores(
-                nodes.getFirst(), stores.getFirst(), movers.getFirst(), new Migration(List.of()), archive, job);
+                nodes.getFirst(),
+                stores.getFirst(),
+                movers.getFirst(),
+                new Migration(List.of()),
+                (record, _) -> record,
+                archive,
+                job);
         assertThatThrownBy(() -> restores.restore(order)).hasMessageContaining("cancelled");
         assertThat(catalog.snapshot().scan("restore/")).as("the checkpoints").isEmpty();
     }
@@ -130,7 +136,13 @@ final class RestoresTest {
         BackupJob job = jobOf(order);
         job.breakOff();
         var restores = new Restores(
-                nodes.getFirst(), stores.getFirst(), movers.getFirst(), new Migration(List.of()), archive, job);
+                nodes.getFirst(),
+                stores.getFirst(),
+                movers.getFirst(),
+                new Migration(List.of()),
+                (record, _) -> record,
+                archive,
+                job);
 
         assertThatThrownBy(() -> restores.restore(order)).hasMessageContaining("cancelled");
 
@@ -189,6 +201,7 @@ final class RestoresTest {
                         stores.getFirst(),
                         movers.getFirst(),
                         new Migration(List.of()),
+                        (record, _) -> record,
                         archive,
                         jobOf(order)),
                 order);

@@ -1,9 +1,11 @@
 package dev.weft.sql.spi.query;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.RemoteFailure;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.ColumnMetadata;
+import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.type.Type;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +17,12 @@ public interface InternalQueries {
 
     /** The same, but it fails once it has spent the budget. Analysis computes some expressions, and those may never end. */
     Description describe(InternalQuery query, CpuBudget budget);
+
+    /**
+     * The text that keeps a view of an earlier release to what it means among those tables. No right is checked, since a view must keep its meaning
+     * while its owner lacks one. So its failures are for no user to see.
+     */
+    String bind(ConnectorViewDefinition view, String user, Snapshot tables);
 
     /** Which of its settings the values of each column of a query depend on, in the columns' order. It does not run the query. */
     List<Set<ClientSetting>> settingsRead(InternalQuery query);

@@ -45,10 +45,19 @@ public sealed interface Relation {
         }
     }
 
-    /** @param definition in Trino's own JSON */
-    record View(String definition) implements Relation {
+    /**
+     * @param definition in Trino's own JSON
+     * @param textBefore present if {@link EarlierViews} has bound it: the text by which its {@link #content} is still known
+     */
+    record View(
+            String definition,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> textBefore) implements Relation {
         private static final JsonCodec<ConnectorViewDefinition> CODEC =
                 JsonCodec.jsonCodec(ConnectorViewDefinition.class);
+
+        public View(String definition) {
+            this(definition, Optional.empty());
+        }
 
         public static View of(ConnectorViewDefinition view) {
             return new View(CODEC.toJson(view));
@@ -64,7 +73,15 @@ public sealed interface Relation {
             List<ViewColumn> columns = view.getColumns().stream()
                     .map(column -> new ViewColumn(column.getName(), column.getType(), Optional.empty()))
                     .toList();
-            return with(columns, Optional.empty(), view.getOwner()).definition;
+            return with(textBefore.orElse(view.getOriginalSql()), columns, Optional.empty(), view.getOwner())
+                    .definition;
+        }
+
+        View boundAs(String text) {
+            ConnectorViewDefinition old = decoded();
+            return new View(
+                    with(text, old.getColumns(), old.getComment(), old.getOwner()).definition,
+                    Optional.of(old.getOriginalSql()));
         }
 
         public View withComment(Optional<String> comment) {
@@ -87,16 +104,22 @@ public sealed interface Relation {
         }
 
         private View with(List<ViewColumn> columns, Optional<String> comment, Optional<String> definer) {
+            return with(decoded().getOriginalSql(), columns, comment, definer);
+        }
+
+        private View with(String text, List<ViewColumn> columns, Optional<String> comment, Optional<String> definer) {
             ConnectorViewDefinition old = decoded();
-            return of(new ConnectorViewDefinition(
-                    old.getOriginalSql(),
-                    old.getCatalog(),
-                    old.getSchema(),
-                    columns,
-                    comment,
-                    definer,
-                    old.isRunAsInvoker(),
-                    old.getPath()));
+            return new View(
+                    CODEC.toJson(new ConnectorViewDefinition(
+                            text,
+                            old.getCatalog(),
+                            old.getSchema(),
+                            columns,
+                            comment,
+                            definer,
+                            old.isRunAsInvoker(),
+                            old.getPath())),
+                    textBefore);
         }
     }
 }

@@ -8,6 +8,7 @@ import com.google.inject.Injector;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.base.Registration;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.sql.spi.query.AttachedPins;
@@ -19,8 +20,10 @@ import dev.weft.sql.spi.query.QueryEstimate;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.mend.ChangedResults;
+import dev.weft.sql.trino.mend.ViewMends;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.plan.FormulasOfColumns;
 import dev.weft.sql.trino.plan.SettingsOfColumns;
@@ -45,14 +48,17 @@ import io.trino.execution.QueryState;
 import io.trino.execution.querystats.PlanOptimizersStatsCollector;
 import io.trino.execution.warnings.WarningCollector;
 import io.trino.metadata.Metadata;
+import io.trino.metadata.SessionPropertyManager;
 import io.trino.operator.DirectExchangeClientSupplier;
 import io.trino.security.AccessControl;
+import io.trino.security.AllowAllAccessControl;
 import io.trino.server.SessionContext;
 import io.trino.server.SessionSupplier;
 import io.trino.spi.Page;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.BlockEncodingSerde;
+import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.function.Description;
 import io.trino.spi.security.Identity;
 import io.trino.spi.security.SelectedRole;
@@ -61,13 +67,16 @@ import io.trino.spi.type.TimeZoneKey;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeManager;
 import io.trino.sql.PlannerContext;
+import io.trino.sql.SqlPath;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.AnalyzerFactory;
 import io.trino.sql.analyzer.CorrelationSupport;
 import io.trino.sql.analyzer.ExpressionAnalyzer;
+import io.trino.sql.analyzer.QueryAnalyses;
 import io.trino.sql.analyzer.QueryExplainerFactory;
 import io.trino.sql.analyzer.QueryType;
 import io.trino.sql.analyzer.Scope;
+import io.trino.sql.analyzer.StatementAnalyzerFactory;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.planner.LogicalPlanner;
 import io.trino.sql.planner.Plan;
@@ -79,6 +88,7 @@ import io.trino.sql.tree.Query;
 import io.trino.transaction.TransactionId;
 import io.trino.transaction.TransactionManager;
 import io.trino.type.TypeCoercion;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,6 +98,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -97,6 +108,8 @@ import java.util.stream.Stream;
 public final class GatewayQueries implements InternalQueries {
     /** The heap is a third of a node's memory, a query may take 40% of that, and hash tables take twice the bytes of their values. */
     private static final double HELD_SHARE_OF_MEMORY = 0.4 / 3 / 2;
+
+    private static final Duration CPU_TO_BIND = Duration.ofSeconds(20);
 
     private final OpenScopes scopes;
     private final Injector trino;
@@ -131,6 +144,37 @@ public final class GatewayQueries implements InternalQueries {
     @Override
     public Description describe(InternalQuery query, CpuBudget budget) {
         return CpuLimit.within(budget, () -> describe(query));
+    }
+
+    @Override
+    public String bind(ConnectorViewDefinition view, String user, Snapshot tables) {
+        InternalQuery query = InternalQuery.of(view.getOriginalSql(), user).at(tables);
+        AccessControl open = new AllowAllAccessControl();
+        StatementAnalyzerFactory analyzers =
+                trino.getInstance(StatementAnalyzerFactory.class).withSpecializedAccessControl(open);
+        return CpuLimit.within(
+                new CpuBudget(CPU_TO_BIND),
+                () -> inSession(
+                        query,
+                        token -> sessionOf(view, user, token),
+                        open,
+                        (session, parsed) ->
+                                ViewMends.noted(view, parsed, () -> QueryAnalyses.of(parsed, session, analyzers))));
+    }
+
+    /** The usual supplier of sessions refuses until the gateway serves. */
+    private Session sessionOf(ConnectorViewDefinition view, String user, String token) {
+        return QueryOrigin.ofSystem(Session.builder(trino.getInstance(SessionPropertyManager.class))
+                        .setQueryId(dispatcher.createQueryId())
+                        .setIdentity(Identity.ofUser(user))
+                        .setOriginalIdentity(Identity.ofUser(user))
+                        .setTraceToken(Optional.of(token))
+                        .setCatalog(view.getCatalog())
+                        .setSchema(view.getSchema())
+                        .setPath(SqlPath.EMPTY_PATH.forView(view.getPath()))
+                        .setTimeZoneKey(TimeZoneKey.UTC_KEY)
+                        .build())
+                .build();
     }
 
     private Analysis analyzeConstant(Session session, Expression constant) {
@@ -254,14 +298,25 @@ public final class GatewayQueries implements InternalQueries {
 
     /** Parses a query, and works on it in a session and a transaction of its own. */
     private <T> T inSession(InternalQuery query, BiFunction<Session, Query, T> work) {
+        return inSession(
+                query,
+                token -> trino.getInstance(SessionSupplier.class)
+                        .createSession(dispatcher.createQueryId(), Span.getInvalid(), context(query, token)),
+                trino.getInstance(AccessControl.class),
+                work);
+    }
+
+    private <T> T inSession(
+            InternalQuery query,
+            Function<String, Session> sessionOfToken,
+            AccessControl rights,
+            BiFunction<Session, Query, T> work) {
         return scopes.withToken(query, token -> {
             TransactionManager transactions = trino.getInstance(TransactionManager.class);
             Metadata metadata = trino.getInstance(Metadata.class);
-            Session outside = trino.getInstance(SessionSupplier.class)
-                    .createSession(dispatcher.createQueryId(), Span.getInvalid(), context(query, token));
+            Session outside = sessionOfToken.apply(token);
             TransactionId transaction = transactions.beginTransaction(true);
-            Session session =
-                    outside.beginTransactionId(transaction, transactions, trino.getInstance(AccessControl.class));
+            Session session = outside.beginTransactionId(transaction, transactions, rights);
             metadata.beginQuery(session);
             try {
                 if (!(trino.getInstance(SqlParser.class).createStatement(query.sql()) instanceof Query parsed)) {

@@ -92,9 +92,7 @@ final class NotedSources implements ViewSources {
                 .filter(use -> use.number() > 0)
                 .forEach(use -> differing.remove(use.key(), columns.get(use.keyOfFirst())));
         // A slash in a name could end the comment.
-        return differing.isEmpty()
-                ? text
-                : text + START + CODEC.toJson(differing).replace("/", "\\/") + END;
+        return text + START + CODEC.toJson(differing).replace("/", "\\/") + END;
     }
 
     /** Fails if the view takes whole rows of a source that no longer has those columns in that order. */

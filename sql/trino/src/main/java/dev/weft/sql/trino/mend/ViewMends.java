@@ -7,6 +7,9 @@ import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.metadata.ViewColumn;
 import io.trino.metadata.ViewDefinition;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.Field;
 import io.trino.sql.analyzer.RelationType;
@@ -16,10 +19,12 @@ import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.Query;
 import io.trino.sql.tree.Table;
 import io.trino.sql.tree.TableFunctionInvocation;
+import io.trino.sql.util.AstUtils;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +55,29 @@ public final class ViewMends {
     static Object notingSources(Query query, ScopedValue.CallableOp<Object, Throwable> creation) throws Throwable {
         var sources = new NotedSources(query);
         return ScopedValue.where(CREATED, sources).where(SOURCES, sources::note).call(creation);
+    }
+
+    /** The text of a view without a note, with one of the columns that its query sees now. */
+    public static String noted(ConnectorViewDefinition view, Query query, Supplier<Analysis> analyzer) {
+        List<String> names = view.getColumns().stream()
+                .map(column -> column.getName().toLowerCase(ENGLISH))
+                .toList();
+        Analysis analysis =
+                ScopedValue.where(SOURCES, new DeducedSources(query, names)).call(analyzer::get);
+        if (!visibleNames(analysis, query).equals(names)) {
+            throw new TrinoException(StandardErrorCode.VIEW_IS_STALE, "The view's query gives other columns now");
+        }
+        var sources = new NotedSources(query);
+        AstUtils.preOrder(query)
+                .filter(node -> ViewSources.nameOf(node).isPresent())
+                .forEach(node -> sources.note(node, visibleNames(analysis, node)));
+        return sources.appendTo(view.getOriginalSql());
+    }
+
+    private static List<String> visibleNames(Analysis analysis, Node relation) {
+        return analysis.getOutputDescriptor(relation).getVisibleFields().stream()
+                .map(ViewMends::nameOf)
+                .toList();
     }
 
     @Fault.SameAs("ViewMends.hideNewColumns")
