@@ -521,7 +521,7 @@ The third had an old and a mislaid disk, two gateways down, a long kill, cuts, r
 | Scripts of 45dc9e81 | Outcome |
 |---|---|
 | A202 to A204, D201, D203 to D213, F201, and A205 with `system.predict` | Hold |
-| D202 | **Broken:** 26.2 for 15.0. It is repeatable, and [had held only because its network died](weights.md#what-is-left) |
+| D202 | **Broken:** 26.2 for 15.0. It is repeatable, and [had held only because its network died](weights.md#tried-by-someone-who-did-not-write-it) |
 | A201, B201 to B204 | No verdict, for want of time |
 
 - **An announced gateway took 178 s to be fit to stop,** in seed 8127768, where the checker allows 180. For the first 112 s it waited for three writes whose clients had left, which are given up after two minutes. The rest was not traced.

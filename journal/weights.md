@@ -34,11 +34,6 @@ Means and deviations are weighted: of numbers, elements, terms' amounts and the 
 - A row of weight 0 is left out of the fit, the batches, the holdout and the job's counts. Kept, its placeholder would lie beyond the label's bounds, and count as a skipped row, which withholds a night.
   We first left its class out too, and a script's third probability vanished. Clients take those by position, so the class stays.
 
-## What is left
-
-A row that holds most of the weight comes once in a pass, so the gradient is right only on average, and the training loss jumps about. On the seeded problems of `KnownAnswersTest` the worst cell missed by up to 5 in a deviation of 31.
-`clip_norm` cuts exactly those batches, and so brings the bias back. Dealing a heavy row as several lighter copies would cure both.
-
 ## Tried by someone who did not write it
 
 Weights of 1e-300 and 1e300, and weights that grew or shrank by 1e20 between nights, gave the cells' weighted means. Weights that vanish, overflow, or are negative or NaN gave errors that name the cause.
@@ -62,3 +57,29 @@ One night was withheld as not scored, after the weights had shrunk by 1e40 and t
 
 SGD is linear in the gradient, and gets the mean. Muon's step keeps its size however heavy the batch is, so the light rows win: after 3,000 iterations three seeds still gave 17.6 to 23.2.
 Choosing Adam for uneven weights would pass D202, but with a miss of 27% for one seed, so that was not built.
+
+## Portions
+
+With the mean as divisor, the gradient was right only on average. A row that holds a third of the weight came in one batch of sixty, and every optimizer that bounds its steps undercounted it.
+
+| Option | Outcome |
+|---|---|
+| Adam for uneven weights | Biased too, as the table below shows. Not built |
+| Repeat a row as its segment is loaded | Needs no guess. But in a large source all its portions would come together, which is a heavy stretch in place of a heavy batch. Not built |
+| An order of its own for each band of weights, mixed by the bands' sums | Needs no mean in advance, but a guess at each band's size, and a band of two rows begins a pass at every other example. Not built |
+| A limit from the batch's size | The trials of a search could no longer share their spool. Not built |
+| **Deal a row of weight w as ceil(w / limit) equal portions, which are copies to the dealer** | Chosen |
+
+The limit is the power of two between three and six times the job's mean weight. So mild weights change no batch, and a pass grows by a third at most. The scan has to guess the mean. It takes the gateway's last, or 1, and is repeated only if some row would have been divided otherwise.
+
+100,000 rows in two regions, whose means are 14.9 and 24.0, after 1,000 iterations. These are the worst misses of four seeds. Adam and SGD have `average_iterations` here. Without it we first took their noise, up to 3.4, for a bias, but ungrouped rows missed by 4.8.
+
+| Optimizer | Grouped, before | In portions | Ungrouped |
+|---|--:|--:|--:|
+| Muon | 18.1 | 1.1 | 0.5 |
+| Adam | 10.1 | 0.2 | |
+| SGD with a `clip_norm` of 0.5 | 55.9 | 0.3 | |
+
+- Only a program that reads `relative_weights` gets portions. One that takes `class_weights[i]` for an exposure, say, would get other answers.
+- An epoch stays as many examples as there are rows, so that a statement trains for as long as it did.
+- A key's rarity counts rows, and not portions. Rare keys are hidden from the first pass on, since portions come again within it, and from all rows alike, since hiding only the heavy rows' keys would give their class away.

@@ -401,7 +401,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A category that only held-out ids have was scored with random weights](categories-of-held-out-ids-kept-random-weights.md) |  | fixed |
 | WRONG | [The default recipe could kill a layer for good, and the constant was published](default-recipe-killed-a-layer.md) | D203 | fixed |
 | WRONG | [Uneven weights biased a model](heavy-rows-counted-for-one-batch.md) | D202 | fixed |
-| WRONG | [The default recipe undercounts a few rows that hold most of the weight](muon-undercounts-a-few-heavy-rows.md) | D202 | **open** |
+| WRONG | [The default recipe undercounts a few rows that hold most of the weight](muon-undercounts-a-few-heavy-rows.md) | D202 | fixed |
 | WRONG | [Rows of weight 0 set the label's scale](weightless-rows-set-the-scales.md) | D204 | fixed |
 | WRONG | [A model with class weights was published and stopped by a loss without them](class-weights-misled-publishing.md) |  | fixed |
 | WRONG | [Among over 8,192 values, one that only held-out ids have was scored with random weights](common-terms-of-held-out-ids-kept-random-weights.md) |  | fixed |

@@ -11,6 +11,6 @@
 
 **Cause.** Each batch was divided by its own weights, so no row counted for more than one batch.
 
-**Fix.** The loss is divided by the mean weight of all the job's rows. [The journal](../weights.md) has the options. D202 still breaks, for [a second cause](../weights.md#what-is-left).
+**Fix.** The loss is divided by the mean weight of all the job's rows. [The journal](../weights.md) has the options. D202 had [a second cause](muon-undercounts-a-few-heavy-rows.md).
 
 **Cost.** An exact addition for each row of a weighted source in each scan, and a training loss that varies more from batch to batch.

@@ -2,7 +2,7 @@
 
 - **Area:** models
 - **Class:** WRONG
-- **State:** open
+- **State:** fixed
 - **Found by:** [the check of 126d1bc0](../promise-checks.md#the-check-of-126d1bc0)
 - **Reproduction:** D202
 - **Test:** `KnownAnswersTest.twoRowsWithMostOfTheWeightCountInFull`
@@ -12,6 +12,6 @@
 **Cause.** The gradient is now right on average, but Muon gives each step the same size, so the one heavy batch in thirty counts too little. The first fix had measured 14.1 only because the network had died, and the last bias, which Adam trains, was all that learned.
 [Bringing silent units back](default-recipe-killed-a-layer.md) uncovered that.
 
-**What was tried.** Nothing was built. [The journal](../weights.md#what-is-left) has the trials that show the cause. Dealing a heavy row as several lighter copies should cure it.
+**Fix.** A heavy row is dealt as [several lighter portions](../weights.md#portions), so no batch is heavy. That also cures `clip_norm`, which had cut those batches, and Adam.
 
-**Until it is fixed.** Train on the rows ungrouped, or raise `batch_size`: 2,048 gave 15.0 here.
+**Cost.** A pass over a source with heavy rows has up to a third more examples. A job whose weights have a mean far from what was expected scans its source again.

@@ -45,6 +45,12 @@ public interface Program {
                 .toList();
     }
 
+    /** Whether training reads this part of a batch. */
+    default boolean reads(Operator.BatchPart part) {
+        return step(steadyFrom()).operators().stream()
+                .anyMatch(operator -> operator instanceof Operator.Batch batch && batch.part() == part);
+    }
+
     /** The state that has a row for each key. It is the same in all iterations. */
     default List<KeyedTable> keyedTables() {
         return List.of();

@@ -358,7 +358,7 @@ public record ModelOptions(
         return inputs.maskRate().orElse(optimization.isPresent() ? InputOptions.MASK_RATE_DEFAULT : 0);
     }
 
-    boolean weighsRows() {
+    public boolean weighsRows() {
         return !classWeights.isEmpty() || sampleWeight.isPresent();
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.training.version;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weft.language.Operator.BatchPart;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.model.Model;
@@ -41,7 +42,8 @@ public record TrainingRecipe(
                 model.options()
                         .validation()
                         .flatMap(ValidationOptions::condition)
-                        .map(_ -> source.running(model.definition().heldOutSource())));
+                        .map(_ -> source.running(model.definition().heldOutSource())),
+                model.options().weighsRows() && model.program().reads(BatchPart.RELATIVE_WEIGHTS));
     }
 
     /** What a record of the recipe must keep alive. */

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -97,19 +95,20 @@ final class KnownAnswersTest {
                 .isLessThan(0.01);
     }
 
-    /** Two of the 15,482 groups hold 70% of the weight, so they are in one batch of thirty. */
-    @Test
-    @KnownBug(value = "muon-undercounts-a-few-heavy-rows", failsWith = "the mean of the grouped rows")
-    void twoRowsWithMostOfTheWeightCountInFull() {
+    /** Two of the 15,482 groups hold 70% of the weight. A network that has died would miss the regions' difference. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        0 | optimizer = 'muon'
+        1 | optimizer = 'adam', average_iterations = 1000
+        2 | optimizer = 'sgd', learning_rate = 0.01, clip_norm = 0.5, average_iterations = 1000""")
+    void twoRowsWithMostOfTheWeightCountInFull(int seed, String optimizer) {
         sql.execute("""
-                CREATE OR REPLACE TABLE problem AS SELECT 'r' || CAST(id % 2 AS varchar) AS region, IF(id / 2 % 10 < 7, 0,
-                    round(100 * (from_big_endian_64(xxhash64(to_big_endian_64(id * 1000 + 1))) / 1.8446744e19 + 0.5), 2)) AS y
+                CREATE OR REPLACE TABLE problem AS SELECT 'r' || CAST(id % 2 AS varchar) AS kind, true AS side, 1 AS w, IF(id / 2 % 10 < 7, 0,
+                    round(100 * (from_big_endian_64(xxhash64(to_big_endian_64(id * 1000 + 1))) / 1.8446744e19 + 0.5), 2) + 30 * (id % 2)) AS y
                 FROM (SELECT 1000 * p + q AS id FROM UNNEST(sequence(0, 99)) t(p), UNNEST(sequence(0, 999)) s(q))""");
-        new Problem(0).create(WEIGHTED, "SELECT region, y, count(*) AS w FROM problem GROUP BY 1, 2");
-        sql.run("TRAIN MODEL answering FOR 2000 ITERATIONS");
-        double predicted = sql.doubleValue(
-                "SELECT avg(prediction) FROM TABLE(predict(model => 'answering', version => 2000, input => TABLE(problem)))");
-        assertThat(predicted).as("the mean of the grouped rows").isCloseTo(15, within(4.5));
+        new Problem(seed)
+                .create(WEIGHTED + ", " + optimizer, "SELECT kind, y, count(*) AS w FROM problem GROUP BY 1, 2");
+        assertThat(worstMissAfter(1000, "prediction")).isLessThan(2);
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.drift.DriftMeter;
 import dev.weft.training.encoding.exact.ExactSum;
+import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.Shelves.Shelf;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.DoubleAccumulator;
 
 /**
  * Hashes every row, encodes those whose home is in the window, and reports a {@link DrawResult}. That is the node's part of the
@@ -35,6 +37,8 @@ final class DrawCollector implements KeptCollector {
     private final SpoolPieceWriter drawn;
     private final SpoolPieceWriter hashes;
     private final AtomicLong rows = new AtomicLong();
+    private final AtomicLong examples = new AtomicLong();
+    private final DoubleAccumulator heaviest = new DoubleAccumulator(Math::max, 0);
     private final AtomicLong rowsBefore = new AtomicLong();
     private final AtomicReference<Findings> findings = new AtomicReference<>(Findings.NONE);
     private final KeyCounts keys;
@@ -101,7 +105,10 @@ final class DrawCollector implements KeptCollector {
                 meter.add(page, Arrays.copyOf(usable, count));
             }
             reader.sumUp(page, usable, count, laneWeights, laneLabels);
-            if (rows.addAndGet(count) > draw.rowsMax()) {
+            rows.addAndGet(count);
+            int[] portions = portionsOf(page, usable, count);
+            if (examples.get() > draw.rowsMax()
+                    || examples.addAndGet(Arrays.stream(portions).asLongStream().sum()) > draw.rowsMax()) {
                 return;
             }
             reader.countKeys(page, usable, count, keys);
@@ -110,17 +117,30 @@ final class DrawCollector implements KeptCollector {
             for (int index = 0; index < count; index++) {
                 int row = usable[index];
                 int home = shuffle.homeOf(contents[row]);
-                before += window.startsAfter(shuffle, home) ? 1 : 0;
+                before += window.startsAfter(shuffle, home) ? portions[index] : 0;
                 if (window.contains(shuffle, home)) {
                     payload.clear();
                     reader.write(draw.payload(), page, row, payload);
-                    laneRows.add(contents[row], 1, payload);
+                    laneRows.add(contents[row], portions[index], payload);
                 }
                 if (draw.hashBuckets() > 0) {
-                    laneHashes.add(contents[row], 1, NO_PAYLOAD);
+                    laneHashes.add(contents[row], portions[index], NO_PAYLOAD);
                 }
             }
             rowsBefore.addAndGet(before);
+        }
+
+        private int[] portionsOf(RowPage page, int[] usable, int count) {
+            int[] portions = new int[count];
+            boolean whole = draw.portions().equals(Portions.WHOLE_ROWS);
+            float most = 0;
+            for (int index = 0; index < count; index++) {
+                float weight = whole ? 1 : reader.weight(page, usable[index]);
+                portions[index] = draw.portions().of(weight);
+                most = Math.max(most, weight);
+            }
+            heaviest.accumulate(most);
+            return portions;
         }
 
         @Override
@@ -139,6 +159,8 @@ final class DrawCollector implements KeptCollector {
     public byte[] report() {
         return Json.toBytes(new DrawResult(
                 rows.get(),
+                examples.get(),
+                Math.min(Float.MAX_VALUE, heaviest.floatValue()),
                 rowsBefore.get(),
                 Arrays.stream(drawn.rowsBySlot()).sum(),
                 drawn.bytesBySlot(),
@@ -158,6 +180,8 @@ final class DrawCollector implements KeptCollector {
     public void load(DataInput in) throws IOException {
         DrawResult saved = Json.read(KeptCollector.read(in), DrawResult.class);
         rows.addAndGet(saved.rows());
+        examples.addAndGet(saved.examples());
+        heaviest.accumulate(saved.heaviest());
         rowsBefore.addAndGet(saved.rowsBefore());
         findings.accumulateAndGet(saved.findings(), Findings::plus);
         keys.add(saved.keys());

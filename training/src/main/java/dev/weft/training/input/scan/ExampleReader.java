@@ -71,6 +71,10 @@ public final class ExampleReader {
         }
     }
 
+    float weight(RowPage rowPage, int row) {
+        return examples.spooledWeight(rowPage, row, label(rowPage, row));
+    }
+
     /** Counts the keys of the first so many of some rows. */
     void countKeys(RowPage rowPage, int[] rows, int count, KeyCounts counts) {
         for (int input = 0; input < counts.counters().length; input++) {

@@ -76,6 +76,19 @@ final class ExampleWriter {
         return (weights.isPresent() ? weights.get().of(page, row) : 1) * classWeight(label);
     }
 
+    /** That weight as {@link ExampleFormat#readWeight} will find it. */
+    float spooledWeight(RowPage page, int row, double label) {
+        return (float) classWeight(label) * (weights.isPresent() ? ownWeight(weights.get(), page, row, label) : 1);
+    }
+
+    private float ownWeight(SampleWeights column, RowPage page, int row, double label) {
+        float weight = column.of(page, row);
+        if (weight * classWeight(label) > WEIGHT_MAX) {
+            throw column.tooLarge();
+        }
+        return weight;
+    }
+
     private double classWeight(double label) {
         return target.isPresent() ? Metrics.classWeight(target.get(), label) : 1;
     }
@@ -87,11 +100,7 @@ final class ExampleWriter {
             out.putFloat((float) label);
         }
         if (weights.isPresent()) {
-            float weight = weights.get().of(page, row);
-            if (weight * classWeight(label) > WEIGHT_MAX) {
-                throw weights.get().tooLarge();
-            }
-            out.putFloat(weight);
+            out.putFloat(ownWeight(weights.get(), page, row, label));
         }
         for (int feature = 0; feature < writers.length; feature++) {
             writers[feature].write(page.column(positions[feature]), row, out);

@@ -56,7 +56,7 @@ final class GatherCollector implements KeptCollector {
                 if (isWanted(contents[row]) && reader.isUsable(page, row)) {
                     payload.clear();
                     reader.write(draw.payload(), page, row, payload);
-                    rows.add(contents[row], 1, payload);
+                    rows.add(contents[row], draw.portions().of(reader.weight(page, row)), payload);
                 }
             }
         }

@@ -8,6 +8,7 @@ import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.scoring.Scorers;
 import java.util.List;
@@ -126,7 +127,7 @@ public record SourceScan(String id, String gateway, Task task) {
      * Spools the rows whose home is in a window.
      *
      * @param hashBuckets among how many buckets the hashes of all rows are kept, or 0 if they are not needed
-     * @param rowsMax a node that sees more rows than this only counts the rest: the scan rested on a wrong estimate
+     * @param rowsMax a node that sees more examples than this only counts the rest: the scan rested on a wrong estimate
      * @param counting whether it also counts the rows and values that do not fit the encoding
      * @param keyCounters the sizes of its {@link KeyCounts}, or none if it counts no keys
      */
@@ -134,6 +135,7 @@ public record SourceScan(String id, String gateway, Task task) {
             Encoding encoding,
             Payload payload,
             Window window,
+            Portions portions,
             int hashBuckets,
             long rowsMax,
             boolean counting,

@@ -4,6 +4,7 @@ import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.scan.ByteCursor;
 import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.source.FeedSpec;
@@ -16,9 +17,16 @@ import java.util.Objects;
  * How spooled examples become the matrices of a batch.
  *
  * @param classWeights one for each class, or none if the model does not classify
- * @param meanWeight of all rows that the job can train on
+ * @param meanWeight of all examples that the job can train on
+ * @param hasPortions whether some row has more than one
  */
-record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeights, double meanWeight) {
+record BatchShape(
+        int batchSize,
+        ExampleFormat examples,
+        List<Double> classWeights,
+        double meanWeight,
+        Portions portions,
+        boolean hasPortions) {
     /** Fills one row of a matrix from an example. */
     interface RowFiller {
         void fill(int row, ByteCursor example, long draw);
@@ -28,15 +36,26 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
         List<Double> weights = spec.encoding().target().orElse(null) instanceof PredictionTarget.Classes classes
                 ? classes.weights()
                 : List.of();
-        return new BatchShape(spec.batchSize(), ExampleFormat.of(spec.encoding()), weights, 1);
+        return new BatchShape(
+                spec.batchSize(), ExampleFormat.of(spec.encoding()), weights, 1, Portions.WHOLE_ROWS, false);
     }
 
     BatchShape ofSize(int rows) {
-        return new BatchShape(rows, examples, classWeights, meanWeight);
+        return new BatchShape(rows, examples, classWeights, meanWeight, portions, hasPortions);
     }
 
-    BatchShape ofMeanWeight(double mean) {
-        return new BatchShape(batchSize, examples, classWeights, mean);
+    BatchShape weighing(double mean, Portions dealt, boolean someRow) {
+        return new BatchShape(batchSize, examples, classWeights, mean, dealt, someRow);
+    }
+
+    /** Reads the label, and gives into how many examples the row is divided. */
+    int readPortions(ByteCursor example) {
+        return portions.of(examples.readWeight(example, classWeights));
+    }
+
+    private float readWeight(ByteCursor example) {
+        float ofRow = examples.readWeight(example, classWeights);
+        return ofRow / portions.of(ofRow);
     }
 
     /** The position of an iteration's first example in the endless order. */
@@ -49,10 +68,8 @@ record BatchShape(int batchSize, ExampleFormat examples, List<Double> classWeigh
         return switch (part) {
             case FEATURES -> featureFiller(cols, into);
             case LABELS -> labelFiller(cols, into);
-            case WEIGHTS -> (row, example, _) -> into.set(row, 0, examples.readWeight(example, classWeights));
-            case RELATIVE_WEIGHTS ->
-                (row, example, _) ->
-                        into.set(row, 0, (float) (examples.readWeight(example, classWeights) / meanWeight));
+            case WEIGHTS -> (row, example, _) -> into.set(row, 0, readWeight(example));
+            case RELATIVE_WEIGHTS -> (row, example, _) -> into.set(row, 0, (float) (readWeight(example) / meanWeight));
         };
     }
 

@@ -24,6 +24,8 @@ final class DrawTotals {
     private final long[] hashBytes;
     private final List<String> holders = new ArrayList<>();
     private long rows;
+    private long examples;
+    private float heaviest;
     private long rowsBefore;
     private long rowsInside;
     private Tally repeats = Tally.NONE;
@@ -47,6 +49,8 @@ final class DrawTotals {
 
     void add(String node, DrawResult result) {
         rows += result.rows();
+        examples += result.examples();
+        heaviest = Math.max(heaviest, result.heaviest());
         findings = findings.plus(result.findings());
         weights.add(result.weights());
         labels.add(result.labels());
@@ -71,6 +75,14 @@ final class DrawTotals {
         return rows;
     }
 
+    long examples() {
+        return examples;
+    }
+
+    float heaviest() {
+        return heaviest;
+    }
+
     Findings findings() {
         return findings;
     }
@@ -82,6 +94,10 @@ final class DrawTotals {
     /** Of all the source's rows that can be trained on, and so the same for every window. */
     double meanWeight() {
         return weights.dividedBy(rows);
+    }
+
+    double meanWeightOfAnExample() {
+        return weights.dividedBy(examples);
     }
 
     Optional<ConstantLoss> constantLoss() {
@@ -117,7 +133,7 @@ final class DrawTotals {
     }
 
     private long start() {
-        return window.segments().firstPass(window.shuffle()) * rows + rowsBefore;
+        return window.segments().firstPass(window.shuffle()) * examples + rowsBefore;
     }
 
     /** The {@link SpoolIndex#starts} of the spool that these pieces make up. */

@@ -24,18 +24,21 @@ final class RareKeys {
     private final int input;
     private final KeyCounts ofSource;
 
-    /** @param rows the offset of a record for each of the segment's rows */
-    RareKeys(ExampleFormat format, int input, SpoolRecords records, int[] rows, int segments, KeyCounts ofSource) {
+    /** @param rows the offset of a record for each of the segment's examples, with those of one row side by side */
+    RareKeys(BatchShape shape, int input, SpoolRecords records, int[] rows, int segments, KeyCounts ofSource) {
+        ExampleFormat format = shape.examples();
         this.input = input;
         this.ofSource = ofSource;
         this.rareRows = format.rareRows(input);
         this.segments = segments;
         counters = new short[2]
                 [Integer.highestOneBit(Math.clamp((long) COUNTERS_FOR_A_ROW * rows.length, 1, COUNTERS_MAX))];
-        for (int record : rows) {
-            ByteCursor example = records.open(record);
-            format.readLabel(example);
-            format.readAllKeys(example, input, (key, _) -> count(key));
+        for (int place = 0; place < rows.length; place++) {
+            ByteCursor example = records.open(rows[place]);
+            // All portions of a row together count once.
+            if (place % shape.readPortions(example) == 0) {
+                format.readAllKeys(example, input, (key, _) -> count(key));
+            }
         }
     }
 

@@ -5,7 +5,6 @@ import dev.weft.executor.memory.OverflowFile;
 import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.store.Store;
 import dev.weft.training.input.order.Shuffle;
-import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.SpoolPiece;
 import dev.weft.training.input.scan.SpoolRecords;
@@ -134,9 +133,9 @@ final class Segment implements AutoCloseable {
         return order;
     }
 
-    RareKeys rareKeys(ExampleFormat format, int input) {
+    RareKeys rareKeys(BatchShape shape, int input) {
         return rareKeys.computeIfAbsent(
-                input, _ -> new RareKeys(format, input, records, sorted, shuffle.segments(), keysOfSource));
+                input, _ -> new RareKeys(shape, input, records, sorted, shuffle.segments(), keysOfSource));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.order.Window;
@@ -46,7 +47,7 @@ final class SourceSampler {
     private static final int SEGMENTS_MAX = 4096;
 
     /** What the scans have found out about the source, which spares a later driver finding it again. */
-    record Knowledge(Optional<RowCounts> counts, boolean rowsAllDiffer) {}
+    record Knowledge(Optional<RowCounts> counts, boolean rowsAllDiffer, long rows) {}
 
     private final ClusterNode node;
     private final Store store;
@@ -57,6 +58,8 @@ final class SourceSampler {
     private BatchShape shape;
 
     private long rows;
+    private Portions portions;
+    private double examplesOfARow = 1;
     private boolean rowsCounted;
     private boolean rowsAllDiffer;
     private long marginFactor = 1;
@@ -73,6 +76,7 @@ final class SourceSampler {
         this.payload = payload;
         shape = BatchShape.of(spec);
         rows = sizes.guess(spec);
+        portions = spec.inPortions() ? sizes.guessPortions(spec) : Portions.WHOLE_ROWS;
     }
 
     /** The source's size, as far as it is known. */
@@ -86,14 +90,16 @@ final class SourceSampler {
     }
 
     Knowledge knowledge() {
-        return new Knowledge(counts, rowsAllDiffer);
+        return new Knowledge(counts, rowsAllDiffer, rows);
     }
 
     /** Takes over what an earlier driver knew when it made a spool. */
     void learn(SpoolIndex index, Knowledge known) {
         keys = keys.or(() -> index.keys()
                 .map(stored -> KeyCounts.from(stored.sizes(), ByteBuffer.wrap(store.readAll(stored.file())))));
-        learnRows(index.rows());
+        learnRows(known.rows());
+        portions = index.shape().portions();
+        examplesOfARow = (double) index.rows() / rows;
         counts = known.counts();
         rowsAllDiffer |= known.rowsAllDiffer();
     }
@@ -130,7 +136,7 @@ final class SourceSampler {
     private List<Integer> keyCounters(Window window) {
         boolean needed = keys.isEmpty()
                 && payload == SourceScan.Payload.EXAMPLE
-                && !window.segments().servesOnlyTheFirstPass(window.shuffle());
+                && (spec.inPortions() || !window.segments().servesOnlyTheFirstPass(window.shuffle()));
         return needed ? KeyCounts.sizesFor(spec.encoding(), window.shuffle()) : List.of();
     }
 
@@ -140,21 +146,24 @@ final class SourceSampler {
 
     private SourceScan.Draw plan(long first, long iterations) {
         Shuffle shuffle = shuffle();
+        long examples = Math.round(rows * examplesOfARow);
         long from = shape.start(first);
-        long lengthMax = Math.max(shape.batchSize(), Math.min(2 * rows, rows / shuffle.segments() * SEGMENTS_MAX));
+        long lengthMax =
+                Math.max(shape.batchSize(), Math.min(2 * examples, examples / shuffle.segments() * SEGMENTS_MAX));
         long to = from + Math.min(iterations * shape.batchSize(), lengthMax);
         // A segment's place is a sum of independent draws; this is six standard deviations of it.
-        long margin = marginFactor * (long) (3 * Math.sqrt((double) rows));
+        long margin = marginFactor * (long) (3 * Math.sqrt((double) examples));
         if (!rowsCounted) {
             margin += (long) Math.min(GUESS_ERROR * to, Math.max(to - from, 1e5));
         }
-        var window = new Window(shuffle, SegmentRange.around(shuffle, rows, from, to, margin));
+        var window = new Window(shuffle, SegmentRange.around(shuffle, examples, from, to, margin));
         return new SourceScan.Draw(
                 spec.encoding(),
                 payload,
                 window,
+                portions,
                 shuffle.singleSegment() || rowsAllDiffer ? 0 : Bucketing.bucketsOfHashes(rows),
-                Shuffle.rowsMaxAlike(rows, spec.encoding()),
+                Shuffle.rowsMaxAlike(rows, spec.encoding()) * (spec.inPortions() ? 2 : 1),
                 counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE,
                 keyCounters(window));
     }
@@ -170,9 +179,9 @@ final class SourceSampler {
             scan.forEachReport(DrawResult.class, totals::add);
             boolean guessed = !rowsCounted;
             learnRows(totals.rows());
-            shape = shape.ofMeanWeight(totals.meanWeight());
+
             if (draw.counting()) {
-                if (shape.meanWeight() < MEAN_WEIGHT_MIN) {
+                if (totals.meanWeight() < MEAN_WEIGHT_MIN) {
                     throw new FeedException(
                             "Every row to train on has a weight of 0, or one too small to count; mend the weights, or REFIT the model to their new size");
                 }
@@ -181,10 +190,20 @@ final class SourceSampler {
                         .ofWholeSource(spec.encoding())
                         .withConstantLoss(totals.constantLoss()));
             }
-            if (!shuffle().equals(draw.window().shuffle()) || rows > draw.rowsMax()) {
+            if (spec.inPortions()) {
+                portions = Portions.forMeanWeight(totals.meanWeight());
+                sizes.remember(spec, portions);
+            }
+            if (!portions.agreeWith(draw.portions(), totals.heaviest())) {
+                LOG.info("Sampling again: the source's weights are far from what was expected");
+                return Optional.empty();
+            }
+            if (!shuffle().equals(draw.window().shuffle()) || totals.examples() > draw.rowsMax()) {
                 LOG.info("Sampling again: the source has %d rows, far from what was expected", rows);
                 return Optional.empty();
             }
+            examplesOfARow = (double) totals.examples() / rows;
+            shape = shape.weighing(totals.meanWeightOfAnExample(), portions, totals.examples() > rows);
             if (draw.keyCounters().stream().anyMatch(size -> size > 0)) {
                 keys = Optional.of(totals.keys());
             }
@@ -240,7 +259,7 @@ final class SourceSampler {
                 shape,
                 draw.window().shuffle(),
                 draw.window().segments(),
-                rows,
+                totals.examples(),
                 totals.starts(pieces),
                 pieces.stream().map(SealedPiece::piece).toList(),
                 keys.map(counted -> new SpoolIndex.Keys(

@@ -3,9 +3,11 @@ package dev.weft.training.input.spool;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.SourceQuery;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -27,6 +29,9 @@ final class SourceSizes {
     private final Cache<Key, Size> counted =
             CacheBuilder.newBuilder().maximumSize(SOURCES_MAX).build();
 
+    private final Cache<Key, Portions> portions =
+            CacheBuilder.newBuilder().maximumSize(SOURCES_MAX).build();
+
     SourceSizes(SourceEngine sourceEngine) {
         this.sourceEngine = sourceEngine;
     }
@@ -39,6 +44,14 @@ final class SourceSizes {
         }
         double growth = known.storedRows() == 0 ? 1 : (double) storedRows / known.storedRows();
         return Math.max(1, Math.round(known.rows() * growth));
+    }
+
+    Portions guessPortions(FeedSpec spec) {
+        return Objects.requireNonNullElse(portions.getIfPresent(new Key(spec)), Portions.forMeanWeight(1));
+    }
+
+    void remember(FeedSpec spec, Portions found) {
+        portions.put(new Key(spec), found);
     }
 
     void remember(FeedSpec spec, long rows) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Everything a node needs to read a spool.
  *
- * @param rows how many rows a pass has
+ * @param rows how many examples a pass has
  * @param starts the position of each segment's first row, and then the position after the last segment
  */
 record SpoolIndex(

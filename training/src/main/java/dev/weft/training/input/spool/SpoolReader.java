@@ -124,9 +124,10 @@ final class SpoolReader implements BatchReader {
             ByteCursor example = segment.records().open(record);
             format.readLabel(example);
             long draw = index.draw(iteration, row);
-            boolean showsAll = pass == 0 || format.rareRows(input) == 0;
+            // Portions repeat a row within a pass. Hiding only their keys would give their labels away.
+            boolean showsAll = (pass == 0 && !index.shape().hasPortions()) || format.rareRows(input) == 0;
             format.readKeys(example, draw, input, (key, weight) -> {
-                if (showsAll || !segment.rareKeys(format, input).hides(key, draw)) {
+                if (showsAll || !segment.rareKeys(index.shape(), input).hides(key, draw)) {
                     keys.add(key, weight);
                 }
             });

@@ -176,8 +176,7 @@ final class SharedInputs implements AutoCloseable {
         if (closed) {
             throw new CancellationException("The search is over");
         }
-        byRow = byRow.or(() ->
-                Optional.of(feeds.apply(new FeedSpec(spec.source(), spec.encoding(), spec.seed(), 1, spec.leftOut()))));
+        byRow = byRow.or(() -> Optional.of(feeds.apply(spec.inBatchesOf(1))));
         return byRow.orElseThrow();
     }
 

@@ -51,19 +51,13 @@ final class FeedCluster implements AutoCloseable {
     }
 
     FeedSpec fit(Optional<String> id, int batchSize) {
+        return fit(id, Optional.empty(), batchSize);
+    }
+
+    FeedSpec fit(Optional<String> id, Optional<String> weight, int batchSize) {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
         var options = new EncodingOptions(
-                Optional.empty(),
-                id,
-                false,
-                false,
-                false,
-                false,
-                Map.of(),
-                InputOptions.NONE,
-                false,
-                Optional.empty(),
-                0);
+                Optional.empty(), id, false, false, false, false, Map.of(), InputOptions.NONE, false, weight, 0);
         Encoding encoding =
                 feeds.getFirst().fit(source, options, Optional.empty()).encoding();
         table.scans = 0;

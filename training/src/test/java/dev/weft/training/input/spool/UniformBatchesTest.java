@@ -104,6 +104,21 @@ final class UniformBatchesTest {
         assertThat(sorted(cluster.read(spec, 1, 1, 1))).isNotEqualTo(sorted(Arrays.copyOf(third, BATCH)));
     }
 
+    /** A row weighs what it is worth, and the mean is 200,000. So each of 14 heavy rows is 1,024 portions of 2^20. */
+    @Test
+    void theLighterPortionsOfHeavyRowsAreSpreadOverThePass() {
+        int heavy = 1 << 30;
+        start(row -> row < 14 ? heavy : row);
+        table.width = 2;
+        fit(Optional.empty(), Optional.of("x1"));
+        int examples = ROWS + 14 * 1023;
+        int[] fed = Arrays.copyOf(cluster.read(spec, 1, examples / BATCH + 1, 2 * PASS), examples);
+        assertThat(Arrays.stream(fed).filter(value -> value == heavy)).hasSize(14 * 1024);
+        assertThat(Arrays.stream(fed).distinct()).hasSize(ROWS - 13);
+        assertSharesVaryByChance(Arrays.stream(fed).map(value -> value % heavy).toArray());
+        assertThat(cluster.read(spec, 300, 2, 2)).isEqualTo(Arrays.copyOfRange(fed, 299 * BATCH, 301 * BATCH));
+    }
+
     @Test
     void anIdThatRepeatsIsListedAsItWasFed() {
         start(Source.MIXED.values);
@@ -279,7 +294,11 @@ final class UniformBatchesTest {
     }
 
     private void fit(Optional<String> id) {
-        FeedSpec fitted = cluster.fit(id, BATCH);
+        fit(id, Optional.empty());
+    }
+
+    private void fit(Optional<String> id, Optional<String> weight) {
+        FeedSpec fitted = cluster.fit(id, weight, BATCH);
         ObjectNode encoding = Json.MAPPER.valueToTree(fitted.encoding());
         encoding.put("exampleBytes", STATED_ROW_BYTES);
         spec = new FeedSpec(fitted.source(), Json.read(Json.write(encoding), Encoding.class), fitted.seed(), BATCH);

@@ -7,6 +7,7 @@ import dev.weft.fuzz.OneFileStore;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
+import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.ByteSink;
@@ -59,7 +60,9 @@ final class SpoolFuzzTest {
                                     0)),
                     List.of()),
             List.of(1.0, 2.0),
-            1.5);
+            1.5,
+            Portions.WHOLE_ROWS,
+            false);
 
     @Test
     void records() throws Exception {
