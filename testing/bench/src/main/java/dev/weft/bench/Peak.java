@@ -69,8 +69,13 @@ final class Peak implements Runnable {
      * slowest.
      */
     static String kernel() {
+        return processor().contains("avx512f") ? "SkylakeX" : "Haswell";
+    }
+
+    /** What Linux says of the processor, with its flags. */
+    static String processor() {
         try {
-            return Files.readString(Path.of("/proc/cpuinfo")).contains("avx512f") ? "SkylakeX" : "Haswell";
+            return Files.readString(Path.of("/proc/cpuinfo"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

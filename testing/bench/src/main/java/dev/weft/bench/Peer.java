@@ -36,6 +36,11 @@ enum Peer {
         this.title = title;
     }
 
+    /** The peer that runs in this one's place on a processor with these flags. PyTorch would emulate bfloat16, at many minutes a run. */
+    Peer on(String flags) {
+        return this == DDP_BFLOAT16 && !flags.contains("bf16") ? DDP : this;
+    }
+
     /** Returns the peer's report, which begins with its samples a second. */
     String run(List<Integer> cores, List<Integer> hidden, int batch) {
         List<String> words = new ArrayList<>(

@@ -186,7 +186,11 @@ final class Training implements Callable<Integer> {
         peakIntegerGigaops = Peak.integerGigaops(cores);
         int exitCode = runLocally();
         for (Peer peer : peers) {
-            compare(peer, cores);
+            Peer fitting = peer.on(Peak.processor());
+            if (fitting != peer) {
+                System.out.println("This processor lacks bfloat16, so " + fitting.title + " runs in float32");
+            }
+            compare(fitting, cores);
         }
         return exitCode;
     }
