@@ -9,7 +9,7 @@ The outside check of 45dc9e81 listed these from our own documents. A *limit* her
 | A stored `t$versions` hides the listing | [The upgrade renames it](bugs/stored-table-stands-in-for-a-listing.md) | |
 | A merge fails a table's only writer | [Its record waits for statements that are being analysed](bugs/merge-failed-a-stalled-writer.md) | A gateway that the leader cannot call for 90 s, but that still commits. Nothing tells it from a dead one, and waiting for that would keep merged files for ever. The statement changes nothing, and says so |
 | A read by time beside a rename | [The table is found by its id](bugs/read-by-time-missed-a-commit-before-a-rename.md) | A name means the table that has it now, also with `AS OF`. That is one answer for each table |
-| An attached file is replaced under a `LIMIT`, or within a second | [Its time is compared before any rows pass](bugs/limit-missed-a-replaced-file.md), on a file system to the millisecond | A replacement of the same length on S3, or on a file system that keeps whole seconds, within a second of the first *write*. S3's ETag would show it, but Trino's file system hands none on. Waiting until each file is two seconds old would close it, and delay every read of a new file; jobs do wait |
+| An attached file is replaced under a `LIMIT`, or within a second | [Its time is compared before any rows pass](bugs/limit-missed-a-replaced-file.md). [On S3 each read is held to the listed ETag](bugs/file-replaced-within-its-second-was-read.md), and without one a listing waits until a write would give a young file another time | Without an ETag: a program that gives a file of the same length its predecessor's time, or a store whose clock is over ten seconds behind ours. Inodes and times of change differ between the mounts of one share, so two nodes cannot compare them |
 
 ## Limits
 
@@ -51,7 +51,7 @@ Someone who wrote none of the fixes judged each argument, by reading. The paragr
 | Argument | Verdict |
 |---|---|
 | What is left of the merge, and of the read by time | Accepted. The first changes nothing and says so, and the second has one answer |
-| A replacement on S3 within a second | No limit: a fix exists, and is not built. A read can be made conditional on the ETag that the listing gave, in our own layer over S3 |
+| A replacement on S3 within a second | No limit. A read can be made conditional on the ETag that the listing gave, in our own layer over S3. [That has since been built](bugs/file-replaced-within-its-second-was-read.md) |
 | Another program overwrites a commit | Accepted. Nothing binds a program that may write there, and the loss is not silent |
 | History gives way on short disks | Accepted. No current row goes, and `keep_versions` holds what must stay |
 | A recovery from an old catalog | Accepted. The bytes are gone, and the operator is told before agreeing |

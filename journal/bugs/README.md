@@ -619,6 +619,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [`IS NULL` on a field missed the rows whose row was NULL](is-null-missed-the-fields-of-null-rows.md) | U7 | fixed |
 | WRONG | [Parquet files that were joined loaded as the first one alone](joined-parquet-files-loaded-as-the-first.md) |  | fixed |
 | WRONG | [A scan under a `LIMIT` did not notice that its attached file had been replaced](limit-missed-a-replaced-file.md) |  | fixed |
+| WRONG | [An attached file that was replaced within its second was read in silence](file-replaced-within-its-second-was-read.md) |  | fixed |
 | WRONG | [An attached folder read joined files of Parquet as the first one alone](attached-folder-read-joined-files-as-the-first.md) | D208 | fixed |
 | WRONG | [A filter on an attached folder lost the pages in which Polars had written a NaN](filter-lost-polars-pages-with-a-nan.md) | D201 | fixed |
 | WRONG | [A filter skipped a file of Polars by the false bounds in an Iceberg manifest](manifest-repeated-polars-false-bounds.md) |  | fixed |

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.MessageDigest;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +190,47 @@ final class DamagedTablesTest {
 
         assertThatThrownBy(() -> lake.sql().run("SELECT id FROM %s %s".formatted(table, limit)))
                 .hasMessageContaining("has been changed");
+    }
+
+    /** The file keeps its length and its time. It is replaced before the footer that gives the columns, or before one of the later reads. */
+    @Test
+    void aFileOnS3ThatIsReplacedWithinItsSecondFailsTheStatement() throws Exception {
+        String table = "parquet.main.same_second";
+        lake.on(table + "_other", "CREATE TABLE # AS SELECT 2 id");
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        byte[] other = Files.readAllBytes(lake.file(lake.sql().value("SELECT \"$path\" FROM " + table + "_other")));
+        Path file = lake.file(lake.sql().value("SELECT \"$path\" FROM " + table));
+        byte[] first = Files.readAllBytes(file);
+        assertThat(other).hasSameSizeAs(first);
+        var reads = new AtomicInteger();
+        var readsBeforeReplacement = new AtomicInteger(-1);
+        lake.store().follow((request, server) -> {
+            if (request.line().matches("GET .*\\.parquet") && reads.getAndIncrement() == readsBeforeReplacement.get()) {
+                replaceAtOneTime(file, other);
+            }
+            return server.call();
+        });
+        replaceAtOneTime(file, first);
+        assertThat(lake.ids(table)).containsExactly(1);
+        int all = reads.get();
+        assertThat(all).isGreaterThan(1);
+
+        for (int before = 0; before < all; before++) {
+            replaceAtOneTime(file, first);
+            reads.set(0);
+            readsBeforeReplacement.set(before);
+            assertThatThrownBy(() -> lake.ids(table), "a replacement before read %d of %d", before, all)
+                    .hasMessageContaining("has been changed");
+        }
+        assertThat(lake.ids(table)).containsExactly(2);
+    }
+
+    /** The server keeps a file's ETag beside it, as an attribute. */
+    private static void replaceAtOneTime(Path file, byte[] contents) throws Exception {
+        Files.write(file, contents);
+        Files.setAttribute(
+                file, "user:content-md5", MessageDigest.getInstance("MD5").digest(contents));
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
     }
 
     @Test

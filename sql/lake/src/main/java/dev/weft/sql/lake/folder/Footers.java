@@ -3,6 +3,7 @@ package dev.weft.sql.lake.folder;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
 import dev.weft.sql.io.load.parquet.Refusal;
 import dev.weft.sql.io.load.parquet.TooLargeException;
+import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
 import io.trino.filesystem.TrinoInput;
@@ -19,8 +20,9 @@ public final class Footers {
 
     private Footers() {}
 
-    public static <T> T with(LakeFolder folder, Location file, long length, ForeignParquet.Work<T> work) {
-        return with(folder.files(), file, length, work);
+    public static <T> T with(LakeFolder folder, FileEntry file, ForeignParquet.Work<T> work) {
+        return EntityTags.reading(
+                file.location(), EntityTags.of(file), () -> with(folder.files(), file.location(), file.length(), work));
     }
 
     public static <T> T with(TrinoFileSystem files, Location file, long length, ForeignParquet.Work<T> work) {

@@ -206,7 +206,7 @@ public final class LakeFolder implements AutoCloseable {
 
     /** Whether any file below a folder passes a test, which is given its path from there. The listing stops at the first. */
     public boolean anyFile(Location folder, BiPredicate<String, FileEntry> test) {
-        return reach(() -> StoreReads.anyFile(files, folder, test));
+        return reach(() -> EntityTags.anyFile(this, folder, test));
     }
 
     /**
@@ -258,7 +258,7 @@ public final class LakeFolder implements AutoCloseable {
         s3.ifPresent(S3FileSystemFactory::destroy);
     }
 
-    private boolean isLocal() {
+    public boolean isLocal() {
         return root.scheme().orElseThrow().equals("file");
     }
 

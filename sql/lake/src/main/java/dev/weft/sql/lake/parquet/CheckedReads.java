@@ -15,6 +15,7 @@ import io.trino.filesystem.Location;
 import io.trino.plugin.hive.HiveColumnHandle;
 import io.trino.plugin.hive.HiveSplit;
 import io.trino.plugin.hive.HiveTableHandle;
+import io.trino.plugin.hive.Schema;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorPageSource;
@@ -58,7 +59,7 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                 columns.stream().map(HiveColumnHandle.class::cast).toList();
         Location location = Location.of(part.getPath());
         // Hive parses the whole footer as it opens a file, so that is done while there is room for it.
-        return Footers.with(folder, location, part.getEstimatedFileSize(), file -> {
+        return Footers.with(folder.files(), location, part.getEstimatedFileSize(), file -> {
             if (!file.hasRows()) {
                 return new EmptyPageSource();
             }
@@ -83,7 +84,8 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                             .toList()),
                     part.getStart(),
                     part.getStart() + part.getLength(),
-                    start -> RowGroups.isSkipped(open.apply(ReaderTerms.ONE_ROW, rowGroupAt(start, part))));
+                    start -> RowGroups.isSkipped(
+                            open.apply(ReaderTerms.ONE_ROW, changed(part, start, 1, part.getSchema()))));
             return CheckedValues.of(
                     part.getPath(),
                     read.stream()
@@ -121,15 +123,15 @@ record CheckedReads(LakeFolder folder, ConnectorPageSourceProvider hive) impleme
                 .toList();
     }
 
-    private static HiveSplit rowGroupAt(long start, HiveSplit part) {
+    static HiveSplit changed(HiveSplit part, long start, long length, Schema schema) {
         return new HiveSplit(
                 part.getPartitionName(),
                 part.getPath(),
                 start,
-                1,
+                length,
                 part.getEstimatedFileSize(),
                 part.getFileModifiedTime(),
-                part.getSchema(),
+                schema,
                 part.getPartitionKeys(),
                 part.getReadBucketNumber(),
                 part.getTableBucketNumber(),

@@ -16,8 +16,6 @@ import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,9 +27,6 @@ import java.util.stream.Gatherers;
 final class FileColumns {
     /** All catalogs together remember one file for so many bytes of heap. That file takes about 150 of them. */
     private static final int HEAP_BYTES_FOR_A_FILE = 8 << 10;
-
-    /** A file's time is kept to a second or two, by another machine's clock. So a newer file may be replaced and keep its time. */
-    static final Duration SETTLING = Duration.ofSeconds(10);
 
     private static final Cache<HashCode, Columns> KNOWN = CacheBuilder.newBuilder()
             .maximumSize(Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_FILE)
@@ -61,12 +56,13 @@ final class FileColumns {
     private Columns columnsIn(FileEntry file) {
         HashCode key = Hashing.sha256()
                 .hashString(
-                        "%s %s %s %s".formatted(catalog, file.length(), file.lastModified(), file.location()), UTF_8);
+                        "%s %s %s %s %s"
+                                .formatted(catalog, file.length(), file.lastModified(), file.tags(), file.location()),
+                        UTF_8);
         Columns columns = KNOWN.getIfPresent(key);
         if (columns == null) {
-            boolean isSettled = file.lastModified().plus(SETTLING).isBefore(Instant.now());
             try {
-                columns = SHARED.intern(Footers.with(folder, file.location(), file.length(), FileColumns::of));
+                columns = SHARED.intern(Footers.with(folder, file, FileColumns::of));
             } catch (TrinoException e) {
                 if (e.getErrorCode().equals(StandardErrorCode.NOT_SUPPORTED.toErrorCode())) {
                     // A damaged file fails only the statements that read it.
@@ -74,9 +70,7 @@ final class FileColumns {
                 }
                 throw e;
             }
-            if (isSettled) {
-                KNOWN.put(key, columns);
-            }
+            KNOWN.put(key, columns);
         }
         return columns;
     }

@@ -1,5 +1,6 @@
 package dev.weft.sql.lake.parquet;
 
+import dev.weft.sql.lake.folder.EntityTags;
 import dev.weft.sql.lake.folder.LakeFolder;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
@@ -65,14 +66,24 @@ final class Listings {
     /** The files that a query reads in the folder of a table or of a partition. */
     List<FileEntry> files(String query, Location location) {
         String[] tableAndPartition = (folder.pathWithin(folder.root(), location).orElseThrow() + "/").split("/", 2);
-        return Objects.requireNonNull(byTransactionOrQuery.get(query), "The statement has ended")
+        OfTransaction transaction = Objects.requireNonNull(byTransactionOrQuery.get(query), "The statement has ended");
+        List<FileEntry> files = transaction
                 .of(folder.root().appendPath(tableAndPartition[0]))
                 .files(tableAndPartition[1].replaceFirst("/$", ""));
+        files.forEach(file -> EntityTags.of(file)
+                .ifPresent(tag -> transaction.tags.put(file.location().toString(), tag)));
+        return files;
     }
 
     final class OfTransaction {
         private final String id = UUID.randomUUID().toString();
         private final Map<Location, TableListing> tables = new ConcurrentHashMap<>();
+        private final Map<String, String> tags = new ConcurrentHashMap<>();
+
+        /** The ETag of a file that a scan has been given. */
+        Optional<String> tagOf(String file) {
+            return Optional.ofNullable(tags.get(file));
+        }
 
         <T, X extends Throwable> T call(ScopedValue.CallableOp<T, X> work) throws X {
             return ScopedValue.where(calling, this).call(work);

@@ -21,6 +21,7 @@ import io.trino.spi.connector.ConnectorPageSinkProvider;
 import io.trino.spi.connector.ConnectorPageSourceProviderFactory;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorSplitManager;
+import io.trino.spi.connector.ConnectorSplitSource;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.TableProcedureMetadata;
 import io.trino.spi.procedure.Procedure;
@@ -146,7 +147,8 @@ public final class ParquetFactory implements ConnectorFactory {
                 Listings.OfTransaction planned =
                         stateOf((ConnectorTransactionHandle) arguments[0]).listings();
                 planned.serve(((ConnectorSession) arguments[1]).getQueryId());
-                return planned.call(() -> Overlay.call(hive.getSplitManager(), method, arguments));
+                return UnreplacedReads.tagged(planned, (ConnectorSplitSource)
+                        planned.call(() -> Overlay.call(hive.getSplitManager(), method, arguments)));
             });
         }
 

@@ -193,7 +193,7 @@ final class ParquetMetastore extends FolderMetastore {
         Map<String, FileType> columns = new LinkedHashMap<>();
         for (long index = footers - 1; index >= 0; index--) {
             FileEntry file = files.get((int) (index * (files.size() - 1) / Math.max(1, footers - 1)));
-            Footers.with(folder, file.location(), file.length(), ForeignParquet::columns)
+            Footers.with(folder, file, ForeignParquet::columns)
                     .forEach((name, own) -> columns.merge(
                             name,
                             own,
@@ -211,11 +211,8 @@ final class ParquetMetastore extends FolderMetastore {
                         .forEach((name, type) -> columns.merge(
                                 name, type, (known, _) -> known.unitedWith(type).orElse(known)));
                 if (!columns.keySet().containsAll(own.unreadable())) {
-                    columns.putAll(Footers.with(
-                            folder,
-                            file.location(),
-                            file.length(),
-                            footer -> footer.columns(name -> !columns.containsKey(name))));
+                    columns.putAll(
+                            Footers.with(folder, file, footer -> footer.columns(name -> !columns.containsKey(name))));
                 }
             });
         }

@@ -1,9 +1,10 @@
 package dev.weft.sql.lake.parquet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.lake.folder.EntityTags;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.spi.query.AttachedPins;
@@ -12,7 +13,6 @@ import io.trino.filesystem.Location;
 import io.trino.metastore.Column;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -20,30 +20,34 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files and the columns that a folder of Parquet had at one moment. Another program can replace a file under its name, so a scan
- * counts only if all that it has read still has its size and its time afterwards.
+ * counts only if all that it has read still has its size, its time and its ETag afterwards.
  */
 record PinnedFolder(List<PinnedFile> files, List<Column> columns, long rows) implements AttachedPins.Pin {
-    /** A store may keep a file's time only to the second. */
-    private static final Duration TICK = Duration.ofSeconds(1);
-
     private static final int FOOTERS_MAX = 8;
 
     /** A file, by its path from the table's folder. */
-    record PinnedFile(String path, long length, long modifiedMillis) {
+    record PinnedFile(
+            String path,
+            long length,
+            long modifiedMillis,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> tag) {
         static PinnedFile of(String path, FileEntry entry) {
-            return new PinnedFile(path, entry.length(), entry.lastModified().toEpochMilli());
+            return new PinnedFile(path, entry.length(), entry.lastModified().toEpochMilli(), EntityTags.of(entry));
+        }
+
+        boolean isStill(@Nullable FileEntry entry) {
+            return entry != null
+                    && entry.length() == length
+                    && entry.lastModified().toEpochMilli() == modifiedMillis
+                    && (tag.isEmpty() || tag.equals(EntityTags.of(entry)));
         }
     }
 
     static PinnedFolder of(LakeFolder folder, SortedMap<String, FileEntry> listed, List<Column> columns) {
-        Instant settled = Instant.now().minus(FileColumns.SETTLING);
-        if (listed.values().stream().anyMatch(file -> file.lastModified().isAfter(settled))) {
-            // No scan begins before a replacement would get another time.
-            Uninterruptibles.sleepUninterruptibly(TICK);
-        }
         return new PinnedFolder(
                 listed.entrySet().stream()
                         .map(file -> PinnedFile.of(file.getKey(), file.getValue()))
@@ -58,7 +62,7 @@ record PinnedFolder(List<PinnedFile> files, List<Column> columns, long rows) imp
         for (int index = 0; index < files.size(); index += Math.ceilDiv(files.size(), FOOTERS_MAX)) {
             FileEntry file = files.get(index);
             try {
-                rows += Footers.with(folder, file.location(), file.length(), ForeignParquet::rows);
+                rows += Footers.with(folder, file, ForeignParquet::rows);
                 bytes += file.length();
             } catch (TrinoException _) {
                 // A damaged file fails only the statements that read it.
@@ -79,17 +83,19 @@ record PinnedFolder(List<PinnedFile> files, List<Column> columns, long rows) imp
         SortedMap<String, FileEntry> entries = new TreeMap<>();
         files.forEach(file -> entries.put(
                 file.path(),
-                new FileEntry(
-                        table.appendPath(file.path()),
-                        file.length(),
-                        Instant.ofEpochMilli(file.modifiedMillis()),
-                        Optional.empty())));
+                EntityTags.with(
+                        file.tag(),
+                        new FileEntry(
+                                table.appendPath(file.path()),
+                                file.length(),
+                                Instant.ofEpochMilli(file.modifiedMillis()),
+                                Optional.empty()))));
         var listing = new TableListing(table, entries);
         pins.checkAfterwards(() -> {
-            Map<String, PinnedFile> present = new HashMap<>();
-            folder.walk(table, (path, entry) -> present.put(path, PinnedFile.of(path, entry)));
+            Map<String, FileEntry> present = new HashMap<>();
+            folder.walk(table, present::put);
             for (PinnedFile file : files) {
-                if (listing.hasServed(file.path()) && !file.equals(present.get(file.path()))) {
+                if (listing.hasServed(file.path()) && !file.isStill(present.get(file.path()))) {
                     throw pins.broken(
                             name,
                             "its file %s has been %s"

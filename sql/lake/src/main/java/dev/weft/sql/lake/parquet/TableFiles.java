@@ -123,7 +123,12 @@ final class TableFiles {
                 }
                 files.put(
                         path,
-                        new FileEntry(table.appendPath(path), entry.length(), entry.lastModified(), Optional.empty()));
+                        new FileEntry(
+                                table.appendPath(path),
+                                entry.length(),
+                                entry.lastModified(),
+                                Optional.empty(),
+                                entry.tags()));
             }
         });
         if (!unseen.isEmpty()) {
@@ -133,6 +138,7 @@ final class TableFiles {
         if (manifest.isEmpty() && !files.isEmpty() && !leftovers.isEmpty()) {
             throw ofUnknownOrigin(table, leftovers.getFirst());
         }
+        UnreplacedReads.settle(folder, files.values());
         return files;
     }
 

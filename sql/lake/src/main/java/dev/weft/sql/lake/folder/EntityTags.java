@@ -1,0 +1,113 @@
+package dev.weft.sql.lake.folder;
+
+import io.trino.filesystem.FileEntry;
+import io.trino.filesystem.Location;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+
+/**
+ * Holds the reads of a file on S3 to the ETag that it was listed with, which Trino's file system does not hand on. Each answer's own tag
+ * is compared, since some servers ignore a request's {@code If-Match}. The SDK finds this class by a resource.
+ */
+public final class EntityTags implements ExecutionInterceptor {
+    private static final String PREFIX = "etag:";
+    private static final ScopedValue<Map<String, String>> LISTED = ScopedValue.newInstance();
+    private static final ScopedValue<Answers> READ = ScopedValue.newInstance();
+
+    private record Answers(String key, Set<String> tags) {}
+
+    /** A listed file's tag. It has none on a file system, nor on some servers. */
+    public static Optional<String> of(FileEntry file) {
+        return file.tags().stream()
+                .filter(tag -> tag.startsWith(PREFIX))
+                .map(tag -> tag.substring(PREFIX.length()))
+                .findFirst();
+    }
+
+    public static FileEntry with(Optional<String> tag, FileEntry file) {
+        return tag.map(value -> new FileEntry(
+                        file.location(), file.length(), file.lastModified(), file.blocks(), Set.of(PREFIX + value)))
+                .orElse(file);
+    }
+
+    /** Does work that reads a file on this thread, and fails if any of those bytes had another tag, whatever else came of them. */
+    public static <T, X extends Throwable> T reading(
+            Location file, Optional<String> tag, ScopedValue.CallableOp<T, X> work) throws X {
+        var answers = new Answers(file.path(), new HashSet<>());
+        Runnable check = () -> {
+            if (tag.isPresent() && !answers.tags().stream().allMatch(tag.get()::equals)) {
+                throw changed(file);
+            }
+        };
+        T result;
+        try {
+            result = ScopedValue.where(READ, answers).call(work);
+        } catch (RuntimeException e) {
+            check.run();
+            throw e;
+        }
+        check.run();
+        return result;
+    }
+
+    public static TrinoException changed(Location file) {
+        return new TrinoException(
+                StandardErrorCode.GENERIC_USER_ERROR,
+                file + " has been changed since it was listed; run the statement again");
+    }
+
+    /** Like {@link StoreReads#anyFile}, but the files have their tags. */
+    static boolean anyFile(LakeFolder lake, Location folder, BiPredicate<String, FileEntry> test) throws IOException {
+        Map<String, String> tags = new HashMap<>();
+        return ScopedValue.where(LISTED, tags)
+                .call(() -> StoreReads.anyFile(
+                        lake.files(),
+                        folder,
+                        (path, file) -> test.test(
+                                path,
+                                with(
+                                        Optional.ofNullable(
+                                                tags.remove(file.location().path())),
+                                        file))));
+    }
+
+    @Override
+    public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
+        if (READ.isBound()
+                && context.httpResponse().isSuccessful()
+                && context.request() instanceof GetObjectRequest request
+                && request.key().equals(READ.get().key())) {
+            context.httpResponse()
+                    .firstMatchingHeader("ETag")
+                    .flatMap(EntityTags::bare)
+                    .ifPresent(READ.get().tags()::add);
+        }
+    }
+
+    @Override
+    public void afterExecution(Context.AfterExecution context, ExecutionAttributes attributes) {
+        if (LISTED.isBound() && context.response() instanceof ListObjectsV2Response page) {
+            page.contents()
+                    .forEach(file -> Optional.ofNullable(file.eTag())
+                            .flatMap(EntityTags::bare)
+                            .ifPresent(tag -> LISTED.get().put(file.key(), tag)));
+        }
+    }
+
+    /** Servers differ in whether they quote a tag in a listing, and a proxy may mark it as weak. */
+    private static Optional<String> bare(String tag) {
+        return Optional.of(tag.replaceAll("^W/|\"", "")).filter(value -> !value.isEmpty());
+    }
+}
