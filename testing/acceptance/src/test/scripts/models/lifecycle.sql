@@ -115,6 +115,13 @@ SELECT count(DISTINCT node), max(iteration), count_if(activity = 'products') > 0
 FROM system.trace WHERE job_id = (SELECT max(job_id) FROM system.jobs WHERE model = 'lifecycle');
 > _col0 | _col1 | _col2 | _col3
 > 3 | 10 | true | true
+-- Each message that has arrived is traced at both ends.
+WITH hops AS (SELECT * FROM system.trace WHERE job_id = (SELECT max(job_id) FROM system.jobs WHERE model = 'lifecycle') AND iteration = 9)
+SELECT count(*) > 0 AS arrived, count(*) = count(d.node) AS departed, bool_and(a.bytes = d.bytes) AS whole
+FROM hops a LEFT JOIN hops d ON d.activity = 'departure' AND (d.node, d.peer, d.transfer, d.first_row) = (a.peer, a.node, a.transfer, a.first_row)
+WHERE a.activity = 'arrival';
+> arrived | departed | whole
+> true | true | true
 
 -- TO VERSION is safe to send again.
 -- quiet

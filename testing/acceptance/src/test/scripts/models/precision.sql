@@ -31,7 +31,7 @@ FROM exact.history e JOIN rounded.history r USING (iteration);
 
 -- Each node's time adds up to the length of the iteration.
 SELECT count(DISTINCT node) AS nodes, max(iteration) AS last, max(abs(seconds - arithmetic - links - waiting)) < 1e-4 AS adds_up,
-       max(abs(waiting - slowest_node - round_trip)) < 1e-4 AS waits_add_up, sum(gigaflops) > 0 AS computed, sum(megabytes_sent) > 0 AS sent
+       max(abs(waiting - slowest_node - round_trip - shifts)) < 1e-4 AS waits_add_up, sum(gigaflops) > 0 AS computed, sum(megabytes_sent) > 0 AS sent
 FROM system.iterations WHERE model = 'altered';
 > nodes | last | adds_up | waits_add_up | computed | sent
 > 3 | 40 | true | true | true | true

@@ -19,7 +19,11 @@ public enum Activity {
     WAITING_FOR_INPUT,
     /** A compute thread had work but no processor: links, commits, queries, the collector or the kernel had it. */
     DISPLACED,
-    GARBAGE_COLLECTION;
+    GARBAGE_COLLECTION,
+    /** In a trace, a message is being written to its socket. Its processor time counts as sending. */
+    DEPARTURE,
+    /** In a trace, a message is being read, from its header to its last byte. Its processor time counts as receiving. */
+    ARRIVAL;
 
     public static Activity of(Work work) {
         return switch (work) {

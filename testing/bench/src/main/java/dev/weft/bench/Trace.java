@@ -14,14 +14,14 @@ final class Trace {
                 SELECT *, dense_rank() OVER (ORDER BY node) AS pid, start_micros - min(start_micros) OVER () AS ts
                 FROM system.trace WHERE job_id = (SELECT max(job_id) FROM system.jobs WHERE model = '%s'))
             SELECT json_object('ph': 'X', 'name': activity || if(deferred, ' (deferred)', ''), 'pid': pid,
-                'tid': 1000 * pid + thread + 1, 'ts': ts, 'dur': micros,
-                'args': json_object('iteration': iteration, 'row': first_row) FORMAT JSON) FROM t
+                'tid': 1000 * pid + thread + 2, 'ts': ts, 'dur': micros,
+                'args': json_object('iteration': iteration, 'row': first_row, 'peer': peer, 'transfer': transfer, 'bytes': bytes ABSENT ON NULL) FORMAT JSON) FROM t
             UNION ALL
             SELECT json_object('ph': 'M', 'name': 'process_name', 'pid': pid,
                 'args': json_object('name': node) FORMAT JSON) FROM t GROUP BY pid, node
             UNION ALL
-            SELECT json_object('ph': 'M', 'name': 'thread_name', 'pid': pid, 'tid': 1000 * pid + thread + 1,
-                'args': json_object('name': if(thread < 0, 'feed', 'compute')) FORMAT JSON) FROM t GROUP BY pid, thread""";
+            SELECT json_object('ph': 'M', 'name': 'thread_name', 'pid': pid, 'tid': 1000 * pid + thread + 2,
+                'args': json_object('name': CASE thread WHEN -2 THEN 'links' WHEN -1 THEN 'feed' ELSE 'compute' END) FORMAT JSON) FROM t GROUP BY pid, thread""";
 
     private Trace() {}
 

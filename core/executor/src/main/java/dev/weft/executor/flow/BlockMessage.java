@@ -1,5 +1,6 @@
 package dev.weft.executor.flow;
 
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.memory.MemoryPool;
 import java.lang.foreign.MemorySegment;
 
@@ -8,8 +9,17 @@ import java.lang.foreign.MemorySegment;
  *
  * @param frame counts the run's frames from 0
  * @param row the first row of the batch that it belongs to
+ * @param path what led up to it, until it was encoded or last arrived
  */
-public record BlockMessage(long frame, int transfer, int row, MemoryPool.Block block, int length, int checksum) {
+public record BlockMessage(
+        long frame,
+        int transfer,
+        int row,
+        MemoryPool.Block block,
+        int length,
+        int checksum,
+        long iteration,
+        CriticalPath path) {
     /** The most that a buffer of the JDK can hold. */
     public static final int LENGTH_MAX = Integer.MAX_VALUE - 8;
 

@@ -1,5 +1,6 @@
 package dev.weft.executor.flow;
 
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.flow.Dataflow.Access;
 import dev.weft.executor.flow.Dataflow.Operation;
 import dev.weft.executor.memory.MemoryPool;
@@ -21,6 +22,9 @@ public final class FrameExecution {
     /** The {@link ReadyQueue}'s lock guards this. */
     final RowWindow window;
 
+    /** For each operation, what led up to it: until it was ready, and once it has run, until its end. */
+    final CriticalPath[] paths;
+
     final BlockMessage[] messages;
     final SlotTiles.Cell[] cells;
 
@@ -38,6 +42,7 @@ public final class FrameExecution {
         this.pool = pool;
         this.waits = flow.waits();
         this.window = flow.window();
+        this.paths = new CriticalPath[waits.length];
         this.messages = new BlockMessage[waits.length];
         this.cells = new SlotTiles.Cell[waits.length];
         this.uses = flow.uses();

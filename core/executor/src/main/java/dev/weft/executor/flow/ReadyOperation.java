@@ -1,5 +1,6 @@
 package dev.weft.executor.flow;
 
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.flow.Dataflow.Operation;
 import dev.weft.planner.task.Work;
 
@@ -21,6 +22,15 @@ public record ReadyOperation(FrameExecution pass, Operation operation) implement
     /** The message that a receive has been waiting for. */
     public BlockMessage message() {
         return pass.messages[operation.index()];
+    }
+
+    /** What led up to the operation. */
+    public CriticalPath path() {
+        return pass.paths[operation.index()];
+    }
+
+    public void setPath(CriticalPath path) {
+        pass.paths[operation.index()] = path;
     }
 
     /** The tile that an import takes, or an export fills. */

@@ -1,5 +1,6 @@
 package dev.weft.executor.flow;
 
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.flow.Dataflow.Operation;
 import dev.weft.executor.memory.PooledMatrix;
 import dev.weft.language.Slot;
@@ -36,7 +37,7 @@ public final class ReadyQueue {
      *
      * @param tiles null unless the version was asked for
      */
-    public record Finished(long iteration, OptionalDouble loss, List<Kept> tiles) {}
+    public record Finished(long iteration, OptionalDouble loss, List<Kept> tiles, CriticalPath path) {}
 
     /** Reading the batch can block, so it has a lane and a thread of its own. */
     public enum Lane {
@@ -86,6 +87,8 @@ public final class ReadyQueue {
     private boolean hasHadInput;
     private final ThreadTime inputWait = new ThreadTime();
 
+    /** What led up to the event that is being handled, or to the last one. It passes to the operations that this makes ready. */
+    private CriticalPath cause = CriticalPath.startingAt(System.nanoTime());
     /** The iteration that was last looked up, which is nearly always the next to be. */
     private Iteration latest;
 
@@ -104,6 +107,7 @@ public final class ReadyQueue {
         locked(() -> {
             versionsToKeep.stream().filter(version -> version >= oldest).forEach(wanted::add);
             allowed = Math.max(allowed, upTo);
+            waited();
             advance();
         });
     }
@@ -130,7 +134,18 @@ public final class ReadyQueue {
     }
 
     public void fill(SlotTiles.Cell cell, PooledMatrix tile) {
-        locked(() -> cell.fill(tile).forEach(this::satisfy));
+        locked(() -> {
+            waited();
+            cell.fill(tile).forEach(this::satisfy);
+        });
+    }
+
+    /** Fills the cell of an export. */
+    public void fill(ReadyOperation export, PooledMatrix tile) {
+        locked(() -> {
+            cause = export.path().then(CriticalPath.Part.QUEUE, System.nanoTime());
+            export.cell().fill(tile).forEach(this::satisfy);
+        });
     }
 
     public void begin(FrameExecution frameExecution) {
@@ -138,6 +153,7 @@ public final class ReadyQueue {
             List<ReadyOperation> operations = frameExecution.flow.operations().stream()
                     .map(operation -> new ReadyOperation(frameExecution, operation))
                     .toList();
+            waited();
             connectSlots(frameExecution, operations);
             for (ReadyOperation readyOperation : operations) {
                 iteration(readyOperation.iteration()).operations++;
@@ -164,6 +180,7 @@ public final class ReadyQueue {
                         .computeIfAbsent(message.frame(), _ -> new ArrayList<>())
                         .add(message);
             } else {
+                cause = message.path();
                 deliver(frameExecution, message);
             }
         });
@@ -183,7 +200,7 @@ public final class ReadyQueue {
         try {
             if (finished != null) {
                 briefIsRunning &= !finished.operation().brief();
-                finish(finished);
+                finish(finished, finished.path());
             }
             return lane == Lane.FEED ? takeFeeding() : takeComputing();
         } finally {
@@ -195,7 +212,7 @@ public final class ReadyQueue {
     /** Ends an operation whose thread has already gone on to another. */
     public void done(ReadyOperation readyOperation) {
         readyOperation.pass().release(readyOperation.operation());
-        locked(() -> finish(readyOperation));
+        locked(() -> finish(readyOperation, readyOperation.path().then(CriticalPath.Part.HELD, System.nanoTime())));
     }
 
     /** Takes a lane's most urgent operation if one may run now, for a caller that runs all operations by itself. */
@@ -253,7 +270,8 @@ public final class ReadyQueue {
         }
     }
 
-    private void finish(ReadyOperation readyOperation) {
+    private void finish(ReadyOperation readyOperation, CriticalPath path) {
+        cause = path;
         if (readyOperation.work() instanceof Work.Import) {
             readyOperation.cell().unclaim();
         } else if (readyOperation.work() instanceof Work.Fetch) {
@@ -306,6 +324,7 @@ public final class ReadyQueue {
     public void saved(long version) {
         locked(() -> {
             beingSaved.remove(version);
+            waited();
             advance();
         });
     }
@@ -348,7 +367,13 @@ public final class ReadyQueue {
         }
     }
 
+    /** Notes an event from outside the dataflow. Whatever that makes ready has been held back since the last one. */
+    private void waited() {
+        cause = cause.then(CriticalPath.Part.HELD, System.nanoTime());
+    }
+
     private void offer(ReadyOperation readyOperation) {
+        readyOperation.setPath(cause);
         if (readyOperation.pass().window.holds(readyOperation.operation())) {
             return;
         }
@@ -386,11 +411,12 @@ public final class ReadyQueue {
             if (kept) {
                 beingSaved.add(oldest);
             }
-            listener.accept(new Finished(oldest, finished.loss, kept ? finished.tiles : null));
+            listener.accept(new Finished(oldest, finished.loss, kept ? finished.tiles : null, cause));
             inputPacer.finished(oldest++, System.nanoTime());
         }
         for (long number = oldest; mayRun(number); number++) {
             List<ReadyOperation> early = iteration(number).early;
+            early.forEach(readyOperation -> readyOperation.setPath(cause));
             early.forEach(this::enqueue);
             early.clear();
         }

@@ -1,5 +1,6 @@
 package dev.weft.executor.run;
 
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.RunCallbacks;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.flow.BlockMessage;
@@ -219,8 +220,7 @@ final class ComputeThread {
             case Work.Import _ ->
                 frameExecution.adopt(last, readyOperation.cell().tile(), pinnedBlocks);
             case Work.Export _ ->
-                readyQueue.fill(
-                        readyOperation.cell(), frameExecution.held(first).share());
+                readyQueue.fill(readyOperation, frameExecution.held(first).share());
             case Work.Keep(var slot) -> {
                 if (runCallbacks.watchesState() && !Folds.allFinite(read(frameExecution, first))) {
                     readyQueue.setLoss(readyOperation.iteration(), Double.NaN);
@@ -292,7 +292,16 @@ final class ComputeThread {
         block.trim(length);
         int row = readyOperation.operation().rows().from();
         int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));
-        BlockMessage message = new BlockMessage(readyOperation.frame(), send.transfer(), row, block, length, checksum);
+        CriticalPath path = readyOperation.path().then(CriticalPath.Part.CODING, System.nanoTime());
+        BlockMessage message = new BlockMessage(
+                readyOperation.frame(),
+                send.transfer(),
+                row,
+                block,
+                length,
+                checksum,
+                readyOperation.iteration(),
+                path);
         message.maySpill();
         for (List<Integer> route : task.routes(readyOperation.operation().rows())) {
             block.retain();

@@ -3,6 +3,7 @@ package dev.weft.executor.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weft.cluster.rpc.PeerConnection;
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.flow.BlockMessage;
 import dev.weft.executor.memory.MemoryPool;
 import java.io.EOFException;
@@ -21,10 +22,12 @@ import java.util.zip.CRC32C;
  */
 final class LinkProtocol {
     /** Both ends derive the messages from the layout, so this also changes when the planner cuts or numbers them differently. */
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     private static final int RUN_ID_BYTES_MAX = 256;
-    private static final int HEADER_BYTES = Long.BYTES + 5 * Integer.BYTES;
+    private static final int HEADER_BYTES = 2 * Long.BYTES + 5 * Integer.BYTES + CriticalPath.BYTES;
+    /** Where a header's checksum stands. It covers all that follows. */
+    private static final int CHECKSUM_AT = Integer.BYTES;
 
     /** @param onward the nodes to which the receiver must pass the message */
     record Envelope(BlockMessage message, List<Integer> onward) {}
@@ -35,6 +38,7 @@ final class LinkProtocol {
     private final IntSupplier nodes;
     private ByteBuffer header = ByteBuffer.allocateDirect(HEADER_BYTES);
     private volatile long bytesRead;
+    private long arrivingSince;
 
     LinkProtocol(PeerConnection channel, int nodeCount) {
         this(channel, () -> nodeCount);
@@ -78,19 +82,26 @@ final class LinkProtocol {
         return bytesRead;
     }
 
+    /** When the header of the latest message had been read. */
+    long arrivingSince() {
+        return arrivingSince;
+    }
+
     /** Writes a message, and returns how many bytes that took. */
     long write(Envelope envelope) throws IOException {
         BlockMessage message = envelope.message();
         makeRoom(envelope.onward().size());
         header.clear()
                 .putInt(message.length())
+                .putInt(0)
                 .putInt(envelope.onward().size())
                 .putLong(message.frame())
                 .putInt(message.transfer())
                 .putInt(message.row())
-                .putInt(message.checksum()
-                        ^ addressChecksum(message.frame(), message.transfer(), message.row(), envelope.onward()));
+                .putLong(message.iteration());
+        message.path().then(CriticalPath.Part.OUTBOX, System.nanoTime()).write(header);
         envelope.onward().forEach(header::putInt);
+        header.putInt(CHECKSUM_AT, message.checksum() ^ addressChecksum(header.position()));
         ByteBuffer[] parts = {header.flip(), message.bytes().asByteBuffer()};
         long written = 0;
         while (parts[1].hasRemaining()) {
@@ -111,17 +122,21 @@ final class LinkProtocol {
         do {
             length = fill(header.clear().limit(HEADER_BYTES)).getInt();
         } while (length == 0);
+        arrivingSince = System.nanoTime();
+        int combinedChecksum = header.getInt();
         int hops = header.getInt();
         long frame = header.getLong();
         int transfer = header.getInt();
         int row = header.getInt();
-        int combinedChecksum = header.getInt();
+        long iteration = header.getLong();
+        CriticalPath path = CriticalPath.read(header, arrivingSince);
         int nodeCount = nodes.getAsInt();
         if (length < 0 || length > BlockMessage.LENGTH_MAX || hops < 0 || hops > nodeCount) {
             throw new IOException("A malformed message header");
         }
         makeRoom(hops);
-        fill(header.clear().limit(hops * Integer.BYTES));
+        fill(header.limit(HEADER_BYTES + hops * Integer.BYTES).position(HEADER_BYTES))
+                .position(HEADER_BYTES);
         List<Integer> onward = new ArrayList<>(hops);
         while (header.hasRemaining()) {
             onward.add(header.getInt());
@@ -129,27 +144,32 @@ final class LinkProtocol {
                 throw new IOException("A message for a node that is not in the run");
             }
         }
-        int checksum = combinedChecksum ^ addressChecksum(frame, transfer, row, onward);
+        int checksum = combinedChecksum ^ addressChecksum(header.limit());
         int bytes = length;
-        BlockMessage message =
-                new BlockMessage(frame, transfer, row, pool.patiently(() -> pool.allocate(bytes)), length, checksum);
-        fill(message.bytes().asByteBuffer());
-        if (checksum(message.bytes()) != checksum) {
+        MemoryPool.Block block = pool.patiently(() -> pool.allocate(bytes));
+        MemorySegment body = block.memory().asSlice(0, length);
+        fill(body.asByteBuffer());
+        if (checksum(body) != checksum) {
             throw new IOException("A message was damaged on its way");
         }
-        return new Envelope(message, onward);
+        return new Envelope(
+                new BlockMessage(
+                        frame, transfer, row, block, length, checksum, iteration, path.arrivedAt(System.nanoTime())),
+                onward);
     }
 
-    private static int addressChecksum(long frame, int transfer, int row, List<Integer> onward) {
-        ByteBuffer address = ByteBuffer.allocate(Long.BYTES + (2 + onward.size()) * Integer.BYTES);
-        address.putLong(frame).putInt(transfer).putInt(row);
-        onward.forEach(address::putInt);
-        return checksum(MemorySegment.ofArray(address.array()));
+    private int addressChecksum(int end) {
+        int from = CHECKSUM_AT + Integer.BYTES;
+        CRC32C crc = new CRC32C();
+        crc.update(header.slice(from, end - from));
+        return (int) crc.getValue();
     }
 
+    /** Keeps what the header holds. */
     private void makeRoom(int hops) {
         if (header.capacity() < HEADER_BYTES + hops * Integer.BYTES) {
-            header = ByteBuffer.allocateDirect(HEADER_BYTES + 2 * hops * Integer.BYTES);
+            header = ByteBuffer.allocateDirect(HEADER_BYTES + 2 * hops * Integer.BYTES)
+                    .put(header.clear());
         }
     }
 

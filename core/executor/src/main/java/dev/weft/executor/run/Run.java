@@ -4,6 +4,7 @@ import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.PeerConnection;
 import dev.weft.executor.Activity;
 import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunCallbacks;
@@ -29,7 +30,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
@@ -53,6 +56,9 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     private final BlockingQueue<ReadyQueue.Finished> reports = new LinkedBlockingQueue<>();
 
     private final NavigableMap<Long, Retiling> retilings = new ConcurrentSkipListMap<>();
+
+    /** The unfinished iterations that began with a move of tiles. */
+    private final Set<Long> shiftedAt = ConcurrentHashMap.newKeySet();
 
     private volatile RunProfile profile;
 
@@ -140,7 +146,15 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
 
     private void sendAboutKeys(long iteration, MemoryPool.Block block, int length, int node) {
         int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));
-        BlockMessage message = new BlockMessage(iteration, KeyExchange.TRANSFER, 0, block, length, checksum);
+        BlockMessage message = new BlockMessage(
+                iteration,
+                KeyExchange.TRANSFER,
+                0,
+                block,
+                length,
+                checksum,
+                iteration,
+                CriticalPath.startingAt(System.nanoTime()));
         message.maySpill();
         links.send(message, List.of(node));
     }
@@ -166,6 +180,9 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
             readyQueue.awaitNeed(iteration, iteration > spec.lastFixedIteration());
             ScheduleStream.Numbered next = runCallbacks.plan(scheduleStream::next);
             Schedule schedule = next.schedule();
+            if (schedule.frame().operators().isEmpty() && schedule.frame().completes() == 0) {
+                shiftedAt.add(iteration);
+            }
             if (flow == null || flow.schedule() != schedule) {
                 links.prepare(schedule);
                 flow = runCallbacks.plan(() -> new Dataflow(schedule, scheduleStream.layout(), spec.threads()));
@@ -196,10 +213,12 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
 
     private void report() throws InterruptedException {
         long sweptAt = System.nanoTime();
+        int shifts = 0;
         while (true) {
             ReadyQueue.Finished finished = reports.take();
             KeyExchange.FrozenTables rows = keys.finish(finished.iteration(), finished.tiles() != null);
-            meter.countIteration(readyQueue.inputWaitNanos());
+            shifts += shiftedAt.remove(finished.iteration()) ? 1 : 0;
+            meter.countIteration(readyQueue.inputWaitNanos(), finished.path(), shifts);
             profile = meter.profile(spec.threads(), pool.highWater(), pool.spills());
             if (finished.tiles() != null) {
                 runCallbacks.keep(freeze(finished.iteration(), finished.tiles(), rows));

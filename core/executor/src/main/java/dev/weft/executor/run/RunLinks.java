@@ -2,6 +2,7 @@ package dev.weft.executor.run;
 
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.PeerConnection;
+import dev.weft.executor.Activity;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.flow.BlockMessage;
 import dev.weft.executor.memory.MemoryPool;
@@ -127,6 +128,7 @@ final class RunLinks {
         RunMeter.Share share = meter.receiving();
         while (true) {
             Envelope envelope = linkProtocol.read(pool);
+            meter.traceHop(Activity.ARRIVAL, envelope.message(), peer, linkProtocol.arrivingSince());
             envelope.message().maySpill();
             for (List<Integer> branch : BroadcastTree.branches(envelope.onward())) {
                 envelope.message().block().retain();
@@ -159,9 +161,11 @@ final class RunLinks {
                 if (envelope == null) {
                     linkProtocol.writeSignOfLife();
                 } else {
+                    long begun = System.nanoTime();
                     try (var _ = PinnedBlocks.of(envelope.message().block(), pool)) {
                         share.add(linkProtocol.write(envelope));
                     }
+                    meter.traceHop(Activity.DEPARTURE, envelope.message(), peer, begun);
                     envelope.message().block().release();
                 }
             }

@@ -1,8 +1,10 @@
 package dev.weft.executor.run;
 
 import dev.weft.executor.Activity;
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.TraceEvent;
+import dev.weft.executor.flow.BlockMessage;
 import dev.weft.executor.flow.ReadyOperation;
 import dev.weft.executor.flow.ReadyQueue;
 import dev.weft.planner.task.Granularity;
@@ -16,12 +18,13 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /** Accounts for a run's time and bytes, and keeps a trace of its latest operations. */
 final class RunMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    /** How many operations the trace keeps. A node of the largest jobs runs about 8,000 in an iteration. */
+    /** How many events the trace keeps. A node of the largest jobs has about 9,000 in an iteration. */
     private static final int TRACE_EVENTS_MAX = 30_000;
 
     private final long startNanos = System.nanoTime();
@@ -35,6 +38,8 @@ final class RunMeter {
     private double recomputedFlops;
     private long bytesReceived;
     private long iterations;
+    private int shifts;
+    private CriticalPath path = CriticalPath.startingAt(startNanos);
 
     /** Times the operations of one compute thread. */
     final class Stopwatch {
@@ -55,6 +60,7 @@ final class RunMeter {
                 nanos[Activity.WAITING.ordinal()] += thread < 0 ? 0 : now - changedAt;
                 changedAt = now;
                 running = true;
+                readyOperation.setPath(readyOperation.path().then(CriticalPath.Part.QUEUE, now));
             }
         }
 
@@ -73,18 +79,19 @@ final class RunMeter {
                 recomputedFlops += readyOperation.operation().task().origin().repeated()
                         ? readyOperation.operation().flops()
                         : 0;
-                if (trace.size() == TRACE_EVENTS_MAX) {
-                    trace.removeFirst();
-                }
-                trace.add(new TraceEvent(
+                addToTrace(new TraceEvent(
                         thread,
                         activity,
                         readyOperation.iteration(),
                         readyOperation.operation().rows().from(),
                         readyOperation.operation().task().granularity() == Granularity.GROUP,
                         startMicros + (changedAt - startNanos) / 1000,
-                        (int) (elapsed / 1000)));
+                        (int) (elapsed / 1000),
+                        Optional.empty()));
                 changedAt += elapsed;
+                readyOperation.setPath(readyOperation
+                        .path()
+                        .then(CriticalPath.Part.of(readyOperation.operation().task()), changedAt));
                 running = false;
             }
         }
@@ -113,7 +120,7 @@ final class RunMeter {
 
     synchronized Stopwatch stopwatch(ReadyQueue.Lane lane) {
         if (lane == ReadyQueue.Lane.FEED) {
-            return new Stopwatch(-1);
+            return new Stopwatch(TraceEvent.FEED);
         }
         computing.add(new Stopwatch(computing.size()));
         return computing.getLast();
@@ -131,11 +138,33 @@ final class RunMeter {
         return new Share(Activity.RECEIVING, bytes -> bytesReceived += bytes);
     }
 
+    /** Traces a message's departure or arrival, which has just ended. */
+    synchronized void traceHop(Activity end, BlockMessage message, int peer, long begunNanos) {
+        addToTrace(new TraceEvent(
+                TraceEvent.LINK,
+                end,
+                message.iteration(),
+                message.row(),
+                false,
+                startMicros + (begunNanos - startNanos) / 1000,
+                (int) ((System.nanoTime() - begunNanos) / 1000),
+                Optional.of(new TraceEvent.Hop(peer, message.transfer(), message.length()))));
+    }
+
+    private void addToTrace(TraceEvent event) {
+        if (trace.size() == TRACE_EVENTS_MAX) {
+            trace.removeFirst();
+        }
+        trace.add(event);
+    }
+
     synchronized void add(Activity activity, long spentNanos) {
         nanos[activity.ordinal()] += spentNanos;
     }
 
-    synchronized void countIteration(long inputWaitNanos) {
+    synchronized void countIteration(long inputWaitNanos, CriticalPath ended, int shiftsSoFar) {
+        path = ended;
+        shifts = shiftsSoFar;
         nanos[Activity.WAITING_FOR_INPUT.ordinal()] = inputWaitNanos;
         iterations++;
     }
@@ -160,7 +189,9 @@ final class RunMeter {
                 bytesReceived,
                 peakMemoryBytes,
                 spills,
-                recomputedFlops);
+                recomputedFlops,
+                path.seconds(),
+                shifts);
     }
 
     synchronized List<TraceEvent> trace() {

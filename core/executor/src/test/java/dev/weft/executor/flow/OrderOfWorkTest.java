@@ -115,7 +115,7 @@ final class OrderOfWorkTest {
                 instanceof ReadyOperation next) {
             trace.add(next);
             if (next.work() instanceof Work.Export) {
-                queue.fill(next.cell(), PooledMatrix.allocate(pool, Rect.of(1, 1)));
+                queue.fill(next, PooledMatrix.allocate(pool, Rect.of(1, 1)));
             }
             if (!stuck.test(next)) {
                 queue.done(next);

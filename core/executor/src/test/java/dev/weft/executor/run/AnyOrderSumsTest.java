@@ -3,6 +3,7 @@ package dev.weft.executor.run;
 import static dev.weft.executor.run.ExecutorTest.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.executor.CriticalPath;
 import dev.weft.language.Operator;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
@@ -84,6 +85,12 @@ final class AnyOrderSumsTest {
 
         Rehearsal rehearsal = new Rehearsal(program, 2);
         assertThat(rehearsal.run(layout, -1, 3)).isEqualTo(rehearsal.expected(-1));
+        assertThat(rehearsal.profiles())
+                .as("each node's critical path has come through the others")
+                .allSatisfy(profile -> {
+                    assertThat(profile.path().get(CriticalPath.Part.ROWS)).isPositive();
+                    assertThat(profile.path().get(CriticalPath.Part.OUTBOX)).isPositive();
+                });
     }
 
     @Test

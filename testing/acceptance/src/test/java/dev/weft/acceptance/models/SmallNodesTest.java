@@ -105,7 +105,8 @@ final class SmallNodesTest {
                         .asLong())
                 .isZero();
         assertThat((String) small.value("EXPLAIN ANALYZE TRAIN MODEL deep TO VERSION 10 WITH (nodes = 2)"))
-                .contains("spilled to local disk in each iteration", "weights_moment")
+                .contains(
+                        "spilled to local disk in each iteration", "weights_moment", "The critical path", "on the wire")
                 .containsPattern("Spilled in an iteration: [0-9.]+ MB \\([0-9.]+ MB expected\\)");
 
         // One node's disk gives back other bytes than it was given, and then takes no more.

@@ -20,6 +20,10 @@ final class EventQueue {
         return now;
     }
 
+    long nanos() {
+        return (long) (1e9 * now);
+    }
+
     long millis() {
         return (long) (1e3 * now);
     }

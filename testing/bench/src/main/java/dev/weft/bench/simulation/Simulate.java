@@ -8,9 +8,9 @@ import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
-import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.training.job.layout.IterationSplit;
+import dev.weft.training.job.layout.NodeProfile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 
 /** {@code weft bench simulate}: what a cluster that is not there would do, so that an idea can be tried before machines are paid for. */
@@ -45,22 +47,27 @@ public final class Simulate implements Runnable {
     double gigaflops = 150;
 
     @CommandLine.Option(
-            names = "--byte-nanos",
-            description = "The processor time of a byte, at both ends together (default: ${DEFAULT-VALUE}).")
-    double byteNanos = 11.7;
+            names = "--network",
+            description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    Network.Kind network = Network.Kind.TUNNELS;
 
-    @CommandLine.Option(names = "--message-micros", description = "The same of a message (default: ${DEFAULT-VALUE}).")
-    double messageMicros = 530;
+    @CommandLine.Option(
+            names = "--byte-nanos",
+            description = "The processor time of a byte, at both ends together, if not the network's.")
+    Double byteNanos;
+
+    @CommandLine.Option(names = "--message-micros", description = "The same of a message.")
+    Double messageMicros;
 
     @CommandLine.Option(
             names = "--latency-micros",
-            description = "From one busy node to another (default: ${DEFAULT-VALUE}).")
-    double latencyMicros = 1800;
+            description = "From one busy node to another, if not the network's.")
+    Double latencyMicros;
 
     @CommandLine.Option(
             names = "--gigabits",
-            description = "That a node can send in a second, and receive (default: no limit).")
-    double gigabits = Double.POSITIVE_INFINITY;
+            description = "That a node can send in a second, and receive, if not the network's.")
+    Double gigabits;
 
     /**
      * Mixed precision sends 45% of the bytes. It is off as it is for a model; choose it to simulate one that has it.
@@ -116,8 +123,9 @@ public final class Simulate implements Runnable {
 
     @CommandLine.Option(
             names = "--speeds",
-            description = "A file of recorded speeds (default: those of 100 virtual machines).")
-    Path speeds;
+            description =
+                    "A file of recorded speeds, or one of one-core, four-cores, busy-hosts and equal (default: the record for nodes of that many cores).")
+    String speeds;
 
     /**
      * Fixed shares gain nothing but a baseline. It is off because real jobs shift tiles; turn it on to see what
@@ -136,24 +144,30 @@ public final class Simulate implements Runnable {
     public void run() {
         SimulatedJob.Outcome outcome = simulate();
         List<IterationSplit> splits = IterationSplit.of(outcome.times());
-        IterationSplit mean = IterationSplit.mean(splits.subList(splits.size() / 4, splits.size()));
+        List<IterationSplit> steady = splits.subList(splits.size() / 4, splits.size());
+        IterationSplit mean = IterationSplit.mean(steady);
         Layout layout = outcome.firstPlan().layout();
         double flops = 6.0 * Workload.parameters(hidden()) * workload.batch() / (provisional ? 2 : 1);
         System.out.printf(
                 Locale.ROOT,
-                "%.2f s an iteration, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f; %.1f GB, and %d messages a node; %d shifts; planned as %.2f s with micro-batches of %d rows and pieces of %d%n",
+                "%.2f s an iteration, %.2f at best, %.1f%% of peak: arithmetic %.2f, links %.2f, slowest node %.2f, round trip %.2f, shifts %.2f; %.1f GB, and %d messages a node; %d shifts; planned as %.2f s with micro-batches of %d rows and pieces of %d%n",
                 mean.seconds(),
+                steady.stream().mapToDouble(IterationSplit::seconds).min().orElseThrow(),
                 100 * flops / mean.seconds() / (1e9 * gigaflops * cores * workers()),
                 mean.arithmetic(),
                 mean.links(),
                 mean.slowestNode(),
                 mean.roundTrip(),
+                mean.shifts(),
                 outcome.bytes() / 1e9 / iterations,
                 outcome.messages() / iterations / workers(),
                 outcome.shifts(),
                 outcome.firstPlan().seconds(),
                 layout.microBatch(),
                 layout.pieceWidth());
+        System.out.println(NodeProfile.criticalPath(outcome.profiles()).entrySet().stream()
+                .map(part -> String.format(Locale.ROOT, "%s %.2f", part.getKey(), part.getValue()))
+                .collect(Collectors.joining("; ", "The critical path: ", "")));
     }
 
     SimulatedJob.Outcome simulate() {
@@ -164,12 +178,21 @@ public final class Simulate implements Runnable {
                         Geometry.parse(geometry),
                         workers(),
                         machine,
-                        new LinkCosts(byteNanos * gigaflops, 1e3 * messageMicros * gigaflops, 1e-6 * latencyMicros),
-                        1e9 * gigabits / Byte.SIZE,
+                        network(),
                         new RecordedSpeeds(recorded()),
                         !fixedShares,
                         seed)
                 .run(iterations);
+    }
+
+    private Network network() {
+        Network usual = network.network;
+        return new Network(
+                Objects.requireNonNullElse(byteNanos, usual.byteNanos()),
+                Objects.requireNonNullElse(messageMicros, usual.messageMicros()),
+                Objects.requireNonNullElse(latencyMicros, usual.latencyMicros()),
+                Objects.requireNonNullElse(gigabits, usual.gigabits()),
+                usual.tunnelled());
     }
 
     private NetworkDesign design() {
@@ -200,8 +223,9 @@ public final class Simulate implements Runnable {
     }
 
     private String recorded() {
-        try (InputStream in =
-                speeds == null ? Simulate.class.getResourceAsStream("machines.csv") : Files.newInputStream(speeds)) {
+        String name = speeds != null ? speeds : cores == 1 ? "one-core" : "four-cores";
+        InputStream known = Simulate.class.getResourceAsStream(name + ".csv");
+        try (InputStream in = known != null ? known : Files.newInputStream(Path.of(name))) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

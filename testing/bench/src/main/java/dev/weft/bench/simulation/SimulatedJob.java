@@ -23,6 +23,7 @@ import dev.weft.training.job.layout.Balancer;
 import dev.weft.training.job.layout.IterationLog;
 import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeAssignment;
+import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.layout.SpeedObservations;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import java.util.ArrayList;
@@ -62,19 +63,25 @@ final class SimulatedJob {
     private int frames;
     private int shifts;
 
-    record Outcome(Plan firstPlan, List<IterationTime> times, long bytes, long messages, int shifts) {}
+    record Outcome(
+            Plan firstPlan,
+            List<IterationTime> times,
+            List<NodeProfile> profiles,
+            long bytes,
+            long messages,
+            int shifts) {}
 
     SimulatedJob(
             Program program,
             Geometry geometry,
             int count,
             Machine machine,
-            LinkCosts links,
-            double bytesPerSecond,
+            Network network,
             RecordedSpeeds speeds,
             boolean shifting,
             long seed) {
         this.machine = machine;
+        LinkCosts links = network.costs(machine.flops() / 1e9);
         RandomGenerator random = new SplittableRandom(seed);
         var slowdowns = Stream.generate(() -> speeds.draw(random)).limit(count).toList();
         List<Machine> machines = slowdowns.stream()
@@ -86,7 +93,7 @@ final class SimulatedJob {
                         machine.memoryBytes()))
                 .toList();
         Plan plan = Planner.plan(program, geometry, machines, links);
-        var world = new SimulatedNode.World(time, nodes, machine, links, bytesPerSecond, random);
+        var world = new SimulatedNode.World(time, nodes, machine, network, random);
         List<NodeProcessId> workers = new ArrayList<>();
         List<AttemptAssignment.AssignedNode> assigned = new ArrayList<>();
         for (int index : plan.layout().machines()) {
@@ -129,6 +136,7 @@ final class SimulatedJob {
         return new Outcome(
                 first,
                 log.times(),
+                observations.steady(),
                 nodes.stream().mapToLong(node -> node.profile().bytesSent()).sum(),
                 nodes.stream().mapToLong(SimulatedNode::messagesSent).sum(),
                 shifts);
@@ -175,6 +183,7 @@ final class SimulatedJob {
 
     private void shiftTo(NodeAssignment next) {
         shifts++;
+        nodes.forEach(node -> node.shiftsIn(begun + 1));
         observations.retiled(next);
         FrameScheduler before = scheduler;
         scheduler = new FrameScheduler(next.plan().layout(), steady, _ -> true);

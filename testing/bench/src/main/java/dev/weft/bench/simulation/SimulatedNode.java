@@ -1,13 +1,13 @@
 package dev.weft.bench.simulation;
 
 import dev.weft.executor.Activity;
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.flow.InputPacer;
 import dev.weft.executor.flow.ReadyQueue;
 import dev.weft.language.Slot;
 import dev.weft.planner.cost.Estimator;
 import dev.weft.planner.layout.Layout;
-import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.task.BroadcastTree;
 import dev.weft.planner.task.Task;
@@ -16,10 +16,12 @@ import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.DoubleFunction;
 import java.util.function.LongConsumer;
@@ -29,25 +31,13 @@ import java.util.stream.Stream;
 /**
  * A node that runs its real dataflow in the executor's order, but only counts the time that each operation would take.
  *
- * <p>Sending and receiving take a core from the arithmetic at once. Some of their cost comes later, in stalls, as it does on virtual
- * machines whose host runs their network on the same cores.
+ * <p>Sending and receiving take a core from the arithmetic at once.
  */
 final class SimulatedNode {
-    private static final double STALL_SECONDS = 0.015;
-    private static final double SHARE_IN_STALLS = 0.25;
 
-    /**
-     * What all nodes of a simulation share.
-     *
-     * @param bytesPerSecond what each node's cable carries in either direction
-     */
+    /** What all nodes of a simulation share. */
     record World(
-            EventQueue time,
-            List<SimulatedNode> nodes,
-            Machine machine,
-            LinkCosts links,
-            double bytesPerSecond,
-            RandomGenerator random) {}
+            EventQueue time, List<SimulatedNode> nodes, Machine machine, Network network, RandomGenerator random) {}
 
     /** One execution of a frame. */
     private static final class Frame {
@@ -56,6 +46,7 @@ final class SimulatedNode {
         final PricedFlow flow;
         final Layout layout;
         final int[] waits;
+        final CriticalPath[] paths;
         final Map<Integer, Tile> exports = new HashMap<>();
 
         Frame(int number, long iteration, PricedFlow flow, Layout layout) {
@@ -64,6 +55,7 @@ final class SimulatedNode {
             this.flow = flow;
             this.layout = layout;
             this.waits = flow.waits.clone();
+            this.paths = new CriticalPath[waits.length];
         }
     }
 
@@ -97,7 +89,11 @@ final class SimulatedNode {
         double linksDoneAt;
     }
 
-    private record Message(int frame, int transfer, int row, double bytes) {}
+    private record Message(int frame, int transfer, int row, double bytes, CriticalPath path) {
+        Message after(CriticalPath longer) {
+            return new Message(frame, transfer, row, bytes, longer);
+        }
+    }
 
     private final World world;
     private final EventQueue time;
@@ -111,6 +107,10 @@ final class SimulatedNode {
     private final NavigableMap<Long, Integer> unfinished = new TreeMap<>();
     private final Map<Long, Double> batchEnteredAt = new HashMap<>();
     private final double[] seconds = new double[Activity.values().length];
+    private CriticalPath cause = CriticalPath.startingAt(0);
+    private CriticalPath ended = cause;
+    private final Set<Long> shiftedAt = new HashSet<>();
+    private int shifts;
     private double busySeconds;
     private double flops;
     private double bytesSent;
@@ -135,6 +135,7 @@ final class SimulatedNode {
     void begin(int number, long iteration, PricedFlow flow, Layout layout) {
         Frame frame = new Frame(number, iteration, flow, layout);
         frames.put(number, frame);
+        cause = cause.then(CriticalPath.Part.HELD, time.nanos());
         unfinished.merge(iteration, flow.tasks.length, Integer::sum);
         for (int index = 0; index < flow.tasks.length; index++) {
             if (flow.tasks[index].work() instanceof Work.Import(Slot slot)
@@ -153,6 +154,7 @@ final class SimulatedNode {
                 tiles.put(List.of(slot, flow.tasks[index].reads().getFirst().rect()), frame.exports.get(index));
             }
             if (frame.waits[index] == 0) {
+                frame.paths[index] = cause;
                 ready.add(new Operation(frame, index));
             }
         }
@@ -160,6 +162,10 @@ final class SimulatedNode {
             dispatch();
             reportFinished();
         });
+    }
+
+    void shiftsIn(long iteration) {
+        shiftedAt.add(iteration);
     }
 
     /** Takes a core from the arithmetic for a while, and returns when that ends. */
@@ -193,7 +199,9 @@ final class SimulatedNode {
                 (long) bytesReceived,
                 0,
                 RunProfile.Spills.NONE,
-                0);
+                0,
+                ended.seconds(),
+                shifts);
     }
 
     private void dispatch() {
@@ -250,12 +258,15 @@ final class SimulatedNode {
         Frame frame = operation.frame;
         core.running = null;
         busySeconds += time.now() - core.startedAt;
+        cause = frame.paths[operation.index].thenRun(
+                CriticalPath.Part.of(operation.task()), (long) (1e9 * core.startedAt), time.nanos());
+        frame.paths[operation.index] = null;
         double share = frame.flow.shareOfTask(operation.index);
         switch (operation.task().work()) {
             case Work.Send send -> {
                 Span rows = frame.flow.rows[operation.index];
                 double bytes = share * Estimator.bytes(operation.task(), frame.layout.wire());
-                var message = new Message(frame.number, send.transfer(), rows.from(), bytes);
+                var message = new Message(frame.number, send.transfer(), rows.from(), bytes, cause);
                 operation.task().routes(rows).forEach(route -> send(message, route));
             }
             case Work.Export _ -> {
@@ -281,6 +292,9 @@ final class SimulatedNode {
             lastIterationSeconds = time.now() - finishedAt;
             finishedAt = time.now();
             iterations++;
+            ended = cause;
+            shifts += shiftedAt.remove(iteration) ? 1 : 0;
+            early.forEach(operation -> operation.frame.paths[operation.index] = cause);
             ready.addAll(early);
             early.clear();
             finished.accept(iteration);
@@ -289,6 +303,7 @@ final class SimulatedNode {
 
     private void satisfy(Operation operation) {
         if (--operation.frame.waits[operation.index] == 0) {
+            operation.frame.paths[operation.index] = cause;
             ready.add(operation);
         }
     }
@@ -298,19 +313,24 @@ final class SimulatedNode {
         SimulatedNode next = world.nodes.get(route.getFirst());
         messagesSent++;
         double leavesAt = Math.max(carry(message), outboundFreeAt);
-        outboundFreeAt = leavesAt + message.bytes / world.bytesPerSecond;
-        time.at(leavesAt + world.links.latencySeconds(), () -> next.arrive(message, route.subList(1, route.size())));
+        outboundFreeAt = leavesAt + world.network.transitSeconds(message.bytes, linkSlowdown());
+        double delay = world.network.delaySeconds(linkSlowdown(), world.random)
+                + world.network.delaySeconds(next.linkSlowdown(), world.random);
+        Message leaving = message.after(message.path.then(CriticalPath.Part.OUTBOX, (long) (1e9 * leavesAt)));
+        time.at(leavesAt + delay, () -> next.arrive(leaving, route.subList(1, route.size())));
     }
 
     /** Takes in a message whose first byte has reached the node's cable. */
     private void arrive(Message message, List<Integer> onward) {
-        inboundFreeAt = Math.max(time.now(), inboundFreeAt) + message.bytes / world.bytesPerSecond;
+        inboundFreeAt =
+                Math.max(time.now(), inboundFreeAt) + world.network.transitSeconds(message.bytes, linkSlowdown());
         time.at(inboundFreeAt, () -> time.at(carry(message), () -> receive(message, onward)));
     }
 
     private void receive(Message message, List<Integer> onward) {
         bytesReceived += message.bytes;
-        BroadcastTree.branches(onward).forEach(branch -> send(message, branch));
+        cause = message.path.arrivedAt(time.nanos());
+        BroadcastTree.branches(onward).forEach(branch -> send(message.after(cause), branch));
         Frame frame = frames.get(message.frame);
         satisfy(new Operation(frame, frame.flow.receiver(message.transfer, message.row)));
         dispatch();
@@ -318,10 +338,10 @@ final class SimulatedNode {
 
     /** Does one end's half of the work of a message, and returns when that is done. */
     private double carry(Message message) {
-        double price = (message.bytes * world.links.flopsPerByte() + world.links.flopsPerMessage()) / 2;
-        double length =
-                price / world.machine.flops() * slowdown.apply(time.now()).links();
-        boolean stalls = world.random.nextDouble() < SHARE_IN_STALLS * length / STALL_SECONDS;
-        return interrupt((1 - SHARE_IN_STALLS) * length + (stalls ? STALL_SECONDS : 0));
+        return interrupt(world.network.workSeconds(message.bytes, linkSlowdown(), world.random));
+    }
+
+    private double linkSlowdown() {
+        return slowdown.apply(time.now()).links();
     }
 }

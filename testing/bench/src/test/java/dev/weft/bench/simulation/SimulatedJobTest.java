@@ -8,11 +8,12 @@ import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
-import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.training.job.layout.IterationSplit;
 import dev.weft.training.job.layout.IterationTime;
+import dev.weft.training.job.layout.NodeProfile;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class SimulatedJobTest {
@@ -47,14 +48,28 @@ final class SimulatedJobTest {
         assertThat(mixed.arithmetic()).isCloseTo(exact.arithmetic(), withinPercentage(10));
     }
 
+    @Test
+    void theCriticalPathShowsTheDelayOfTheLinks() {
+        assertThat(pathWithLatency(0).get("on the wire")).isBetween(0.0, 0.5);
+        assertThat(pathWithLatency(1e6).get("on the wire")).isGreaterThan(4.0);
+        assertThat(pathWithLatency(1e6).values()).allMatch(seconds -> seconds > -1e-6);
+    }
+
+    private static Map<String, Double> pathWithLatency(double micros) {
+        var network = new Network(1, 10, micros, Double.POSITIVE_INFINITY, false);
+        var geometry = Geometry.parse("layout = pipeline, nodes = " + NODES);
+        return NodeProfile.criticalPath(new SimulatedJob(PROGRAM, geometry, NODES, MACHINE, network, EQUAL, false, 1)
+                .run(6)
+                .profiles());
+    }
+
     private static SimulatedJob.Outcome run(Program program, RecordedSpeeds speeds, boolean shifting) {
         return new SimulatedJob(
                         program,
                         Geometry.DEFAULT,
                         NODES,
                         MACHINE,
-                        LinkCosts.NETWORK,
-                        Double.POSITIVE_INFINITY,
+                        new Network(17.5, 800, 1800, Double.POSITIVE_INFINITY, false),
                         speeds,
                         shifting,
                         1)

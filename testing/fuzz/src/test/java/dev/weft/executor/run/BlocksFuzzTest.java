@@ -3,6 +3,7 @@ package dev.weft.executor.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.rpc.Sessions;
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.flow.BlockMessage;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.OutOfBudgetException;
@@ -46,7 +47,9 @@ final class BlocksFuzzTest {
                             128,
                             block,
                             24,
-                            LinkProtocol.checksum(block.memory().asSlice(0, 24))),
+                            LinkProtocol.checksum(block.memory().asSlice(0, 24)),
+                            7,
+                            CriticalPath.startingAt(0)),
                     onward));
         }
         pool.leave();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.rpc.Sessions;
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.flow.BlockMessage;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.OutOfBudgetException;
@@ -29,7 +30,9 @@ final class DamagedMessagesTest {
         int checksum = LinkProtocol.checksum(block.memory().asSlice(0, LENGTH));
         Pipe pipe = new Pipe();
         new LinkProtocol(Sessions.over(pipe), NODES)
-                .write(new LinkProtocol.Envelope(new BlockMessage(5, 2, 128, block, LENGTH, checksum), List.of(3, 0)));
+                .write(new LinkProtocol.Envelope(
+                        new BlockMessage(5, 2, 128, block, LENGTH, checksum, 7, CriticalPath.startingAt(0)),
+                        List.of(3, 0)));
         pool.leave();
 
         assertThat(checksumOfMessageIn(pipe.written())).isEqualTo(checksum);

@@ -122,7 +122,12 @@ final class Agent implements RunCallbacks, AutoCloseable {
     }
 
     synchronized NodeTrace timeline() {
-        return new NodeTrace(assignment.run().job(), run.trace());
+        // A node that joins has its peers' addresses before it is seated among them.
+        List<String> nodes = Stream.concat(assignment.nodes().stream(), seating.nodes().stream())
+                .distinct()
+                .map(node -> node.address().toString())
+                .toList();
+        return new NodeTrace(assignment.run().job(), nodes, run.trace());
     }
 
     AttemptAssignment assignment() {

@@ -10,16 +10,18 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
- * An iteration of the whole cluster, split into four parts that add up to its length.
+ * An iteration of the whole cluster, split into five parts that add up to its length.
  *
  * @param arithmetic of the mean node
  * @param links the rest of the mean node's busy time
  * @param slowestNode how much longer than the mean node the busiest one was busy
  * @param roundTrip how long even the busiest node waited, for micro-batches to reach it and to come back
+ * @param shifts if tiles changed hands, how much longer than usual that wait was
  */
-public record IterationSplit(long iteration, double arithmetic, double links, double slowestNode, double roundTrip) {
+public record IterationSplit(
+        long iteration, double arithmetic, double links, double slowestNode, double roundTrip, double shifts) {
     public double seconds() {
-        return arithmetic + links + slowestNode + roundTrip;
+        return arithmetic + links + slowestNode + roundTrip + shifts;
     }
 
     /** Splits each iteration that every node which had joined by then has reported on, in order. */
@@ -39,16 +41,34 @@ public record IterationSplit(long iteration, double arithmetic, double links, do
                     .values()
                     .forEach(all -> all.add(time));
         }
-        return byIteration.entrySet().stream()
-                .filter(entry -> entry.getValue().size()
-                        == firstIterations.values().stream()
+        byIteration
+                .entrySet()
+                .removeIf(entry -> entry.getValue().size()
+                        != firstIterations.values().stream()
                                 .filter(first -> first <= entry.getKey())
-                                .count())
-                .map(entry -> of(entry.getKey(), entry.getValue()))
+                                .count());
+        double[] quiet = byIteration.values().stream()
+                .filter(nodes -> !shifted(nodes))
+                .mapToDouble(IterationSplit::waitOfAll)
+                .sorted()
+                .toArray();
+        double usual = quiet.length == 0 ? Double.POSITIVE_INFINITY : quiet[(quiet.length - 1) / 2];
+        return byIteration.entrySet().stream()
+                .map(entry -> of(entry.getKey(), entry.getValue(), usual))
                 .toList();
     }
 
-    private static IterationSplit of(long iteration, List<IterationTime> nodes) {
+    private static boolean shifted(List<IterationTime> nodes) {
+        return nodes.stream().anyMatch(IterationTime::shifted);
+    }
+
+    private static double waitOfAll(List<IterationTime> nodes) {
+        return mean(nodes, IterationTime::seconds)
+                - nodes.stream().mapToDouble(IterationTime::busy).max().orElseThrow();
+    }
+
+    private static IterationSplit of(long iteration, List<IterationTime> nodes, double usualRoundTrip) {
+        double shifts = shifted(nodes) ? Math.max(0, waitOfAll(nodes) - usualRoundTrip) : 0;
         DoubleSummaryStatistics busy =
                 nodes.stream().mapToDouble(IterationTime::busy).summaryStatistics();
         return new IterationSplit(
@@ -56,7 +76,8 @@ public record IterationSplit(long iteration, double arithmetic, double links, do
                 mean(nodes, IterationTime::arithmetic),
                 mean(nodes, IterationTime::links),
                 busy.getMax() - busy.getAverage(),
-                mean(nodes, IterationTime::seconds) - busy.getMax());
+                waitOfAll(nodes) - shifts,
+                shifts);
     }
 
     /** The mean of some iterations, of which there must be at least one, under the number of the last. */
@@ -66,7 +87,8 @@ public record IterationSplit(long iteration, double arithmetic, double links, do
                 mean(splits, IterationSplit::arithmetic),
                 mean(splits, IterationSplit::links),
                 mean(splits, IterationSplit::slowestNode),
-                mean(splits, IterationSplit::roundTrip));
+                mean(splits, IterationSplit::roundTrip),
+                mean(splits, IterationSplit::shifts));
     }
 
     private static <T> double mean(List<T> items, ToDoubleFunction<T> value) {

@@ -12,6 +12,7 @@ import dev.weft.executor.RunProfile;
  * @param arithmetic the processor time of products, packing and element-wise work
  * @param links the rest of the time in which the node had work to do: mostly its links, with all that the operating system does for
  *     them, but also commits and queries
+ * @param shifted whether tiles changed hands
  */
 public record IterationTime(
         int place,
@@ -23,7 +24,8 @@ public record IterationTime(
         float links,
         float waiting,
         float gigaflops,
-        float megabytesSent) {
+        float megabytesSent,
+        boolean shifted) {
     static IterationTime of(int place, long iteration, RunProfile profile) {
         int count = (int) profile.iterations();
         double products = profile.seconds(Activity.PRODUCTS) / profile.threads();
@@ -39,7 +41,8 @@ public record IterationTime(
                 (float) ((profile.busySeconds() - arithmetic) / count),
                 (float) ((profile.elapsedSeconds() - profile.busySeconds()) / count),
                 (float) (profile.flops() / 1e9 / count),
-                (float) (profile.bytesSent() / 1e6 / count));
+                (float) (profile.bytesSent() / 1e6 / count),
+                profile.shifts() > 0);
     }
 
     public double busy() {

@@ -2,9 +2,13 @@ package dev.weft.training.job.layout;
 
 import dev.weft.cluster.rpc.Address;
 import dev.weft.executor.Activity;
+import dev.weft.executor.CriticalPath;
 import dev.weft.executor.RunProfile;
 import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.layout.Machine;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * What a node was expected to do in an iteration, and what it did in some whole iterations.
@@ -13,6 +17,32 @@ import dev.weft.planner.layout.Machine;
  * @param machine as the plan assumed it
  */
 public record NodeProfile(int place, Address node, Machine machine, NodeLoad expected, RunProfile profile) {
+    /** The seconds of an iteration along its critical path, by what they went to. Each node has one that ends with it, and this is their mean. */
+    public static Map<String, Double> criticalPath(List<NodeProfile> nodes) {
+        Map<String, Double> seconds = new LinkedHashMap<>();
+        for (NodeProfile node : nodes) {
+            for (CriticalPath.Part part : CriticalPath.Part.values()) {
+                seconds.merge(
+                        describe(part),
+                        node.perIteration(node.profile.path().getOrDefault(part, 0.0)) / nodes.size(),
+                        Double::sum);
+            }
+            seconds.merge("on the wire", node.perIteration(node.profile.wireSeconds()) / nodes.size(), Double::sum);
+        }
+        return seconds;
+    }
+
+    private static String describe(CriticalPath.Part part) {
+        return switch (part) {
+            case ROWS -> "arithmetic of micro-batches";
+            case CODING -> "encoding and decoding";
+            case UPDATE -> "gradients and update";
+            case QUEUE -> "behind a node's other work";
+            case OUTBOX -> "waiting to be sent";
+            case HELD -> "waiting for batches, grants and saves";
+        };
+    }
+
     public double perIteration(double total) {
         return total / Math.max(1, profile.iterations());
     }

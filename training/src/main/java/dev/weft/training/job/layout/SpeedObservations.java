@@ -135,7 +135,7 @@ public final class SpeedObservations {
     }
 
     /** The attempt so far, without its warm-up if it has got beyond that. */
-    synchronized List<NodeProfile> steady() {
+    public synchronized List<NodeProfile> steady() {
         return IntStream.range(0, latest.length)
                 .filter(place -> latest[place] != null)
                 .mapToObj(place -> describe(

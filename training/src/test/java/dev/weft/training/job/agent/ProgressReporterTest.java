@@ -33,7 +33,8 @@ class ProgressReporterTest {
             Thread reporting = Thread.ofPlatform().start(() -> {
                 try {
                     reporter.reportWhileWanted(
-                            () -> new RunProfile(1, 1, 1, Map.of(), 1, Map.of(), 0, 0, RunProfile.Spills.NONE, 0),
+                            () -> new RunProfile(
+                                    1, 1, 1, Map.of(), 1, Map.of(), 0, 0, RunProfile.Spills.NONE, 0, Map.of(), 0),
                             () -> WorkCounters.NONE,
                             OptionalLong::empty);
                 } catch (InterruptedException _) {

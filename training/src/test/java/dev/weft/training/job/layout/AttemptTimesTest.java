@@ -37,6 +37,6 @@ final class AttemptTimesTest {
     }
 
     private static IterationTime time(int place, long iteration) {
-        return new IterationTime(place, iteration, 1, 3, 1, 1, 1, 1, 0, 0);
+        return new IterationTime(place, iteration, 1, 3, 1, 1, 1, 1, 0, 0, false);
     }
 }

@@ -110,6 +110,7 @@ final class Explanations {
                 sampled.ifPresent(tally -> figures.put("measured_sampling", tally));
                 figures.put("profiles", profiles);
                 figures.put("iteration_splits", splits);
+                figures.put("critical_path", NodeProfile.criticalPath(profiles));
             }
             return List.of(List.of(Json.write(figures)));
         }

@@ -63,7 +63,14 @@ final class MeasuredRun {
         COLUMNS.forEach(column -> text.append("%10s".formatted(column.title())));
         row(text, "mean", nodes);
         nodes.forEach(node -> row(text, node.node().toString(), List.of(node)));
-        return text.append('\n').toString();
+        return text.append('\n').append(criticalPath(nodes)).toString();
+    }
+
+    private static String criticalPath(List<NodeProfile> nodes) {
+        StringBuilder text = new StringBuilder("The critical path of an iteration, in seconds\n");
+        NodeProfile.criticalPath(nodes)
+                .forEach((part, seconds) -> text.append(String.format(Locale.ROOT, "  %-45s%10.3f\n", part, seconds)));
+        return text.toString();
     }
 
     static String text(SamplingTally sampled) {
@@ -84,8 +91,8 @@ final class MeasuredRun {
         }
         StringBuilder text =
                 new StringBuilder("Where an iteration's seconds went; system.iterations has them for each node\n");
-        text.append("%-22s%13s%13s%13s%13s%13s\n"
-                .formatted("iteration", "in all", "arithmetic", "links", "slowest node", "round trip"));
+        text.append("%-22s%13s%13s%13s%13s%13s%13s\n"
+                .formatted("iteration", "in all", "arithmetic", "links", "slowest node", "round trip", "shifts"));
         text.append(row("mean", IterationSplit.mean(splits.subList(splits.size() / 4, splits.size()))));
         splits.subList(Math.max(0, splits.size() - SPLITS_SHOWN_MAX), splits.size())
                 .forEach(split -> text.append(row(String.valueOf(split.iteration()), split)));
@@ -95,13 +102,14 @@ final class MeasuredRun {
     private static String row(String name, IterationSplit split) {
         return String.format(
                 Locale.ROOT,
-                "%-22s%13.3f%13.3f%13.3f%13.3f%13.3f\n",
+                "%-22s%13.3f%13.3f%13.3f%13.3f%13.3f%13.3f\n",
                 name,
                 split.seconds(),
                 split.arithmetic(),
                 split.links(),
                 split.slowestNode(),
-                split.roundTrip());
+                split.roundTrip(),
+                split.shifts());
     }
 
     /** The share of its threads' time that a node waited for batches, on the node that waited most. */

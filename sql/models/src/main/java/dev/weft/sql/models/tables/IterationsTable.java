@@ -14,6 +14,7 @@ import dev.weft.training.job.records.Job;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -38,7 +39,8 @@ final class IterationsTable {
             new ColumnMetadata("products", DOUBLE),
             new ColumnMetadata("gigaflops", DOUBLE),
             new ColumnMetadata("megabytes_sent", DOUBLE),
-            new ColumnMetadata("attempt", BIGINT));
+            new ColumnMetadata("attempt", BIGINT),
+            new ColumnMetadata("shifts", DOUBLE));
 
     private IterationsTable() {}
 
@@ -56,10 +58,9 @@ final class IterationsTable {
         NavigableMap<Long, IterationSplit> splits = new TreeMap<>();
         IterationSplit.of(times).forEach(split -> splits.put(split.iteration(), split));
         return times.stream().map(time -> {
-            Double roundTrip = Optional.ofNullable(splits.floorEntry(time.iteration()))
+            Optional<IterationSplit> whole = Optional.ofNullable(splits.floorEntry(time.iteration()))
                     .filter(split -> split.getKey() > time.iteration() - time.iterations())
-                    .map(split -> split.getValue().roundTrip())
-                    .orElse(null);
+                    .map(Map.Entry::getValue);
             return Arrays.asList(
                     job.id(),
                     job.terms().model(),
@@ -71,12 +72,14 @@ final class IterationsTable {
                     time.arithmetic(),
                     time.links(),
                     time.waiting(),
-                    roundTrip == null ? null : time.waiting() - roundTrip,
-                    roundTrip,
+                    whole.map(split -> time.waiting() - split.roundTrip() - split.shifts())
+                            .orElse(null),
+                    whole.map(IterationSplit::roundTrip).orElse(null),
                     time.products(),
                     time.gigaflops(),
                     time.megabytesSent(),
-                    attempt.attempt());
+                    attempt.attempt(),
+                    whole.map(IterationSplit::shifts).orElse(null));
         });
     }
 }

@@ -7,6 +7,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.executor.TraceEvent;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.sql.spi.table.ProvidedTable;
 import dev.weft.sql.spi.table.RowSource;
@@ -30,7 +31,10 @@ final class TraceTable {
             new ColumnMetadata("first_row", BIGINT),
             new ColumnMetadata("deferred", BOOLEAN),
             new ColumnMetadata("start_micros", BIGINT),
-            new ColumnMetadata("micros", BIGINT));
+            new ColumnMetadata("micros", BIGINT),
+            new ColumnMetadata("peer", VARCHAR),
+            new ColumnMetadata("transfer", BIGINT),
+            new ColumnMetadata("bytes", BIGINT));
 
     private static final long ROWS_PER_NODE_GUESS = 20_000;
     private static final int ROWS_PER_PAGE = 4096;
@@ -68,6 +72,10 @@ final class TraceTable {
                     case "deferred" -> event.deferred();
                     case "start_micros" -> event.startMicros();
                     case "micros" -> event.micros();
+                    case "peer" ->
+                        event.hop().map(hop -> trace.nodes().get(hop.peer())).orElse(null);
+                    case "transfer" -> event.hop().map(TraceEvent.Hop::transfer).orElse(null);
+                    case "bytes" -> event.hop().map(TraceEvent.Hop::bytes).orElse(null);
                     default -> throw new IllegalArgumentException("no column " + column);
                 })
                 .iterator();

@@ -242,6 +242,8 @@ final class ToyEngine implements BlockExecutor {
                     0,
                     0,
                     RunProfile.Spills.NONE,
+                    0,
+                    Map.of(),
                     0);
         }
 
