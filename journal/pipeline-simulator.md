@@ -33,6 +33,36 @@ gave 1.9, the slowest node 3.3 against 2.4, and the round trip 1.4 against 0.5. 
 The third to the sixth rows are the runs that the record was taken from, so they test the model of the pipeline and not that of the machines. On noisier machines,
 an hour later, `quarter` took 8.1 to 8.6 s where the simulator says 6.9. It knows nothing of compilers, commits or a job's start.
 
+## Fitting it to four cores in 8 bits
+
+In 8 bits the simulator gave `target` 1.82 s, where the machines took 2.48. A trace of 100 machines of four Zen 5 cores showed three faults. Its stalls of 15 ms were four times too long. It had no limit on a link's rate, where
+bare TCP carried 200 MB/s between quiet machines and 38 to a slow one. And its delay was a constant, where the real one scattered from 1 to over 10 ms. So a *tunnel* now has a rate and a delay that follow its machine's speed in its links.
+Those constants come from the trace and from bare TCP, and were not tuned to the results below. The records `four-cores` and `busy-hosts` are from `system.iterations` of two runs of 45dc9e81.
+
+| Seconds an iteration, with Muon and the average | Real | Simulated | |
+|---|--:|--:|--:|
+| `quarter` on 100 nodes, steady; seeds 1 to 3 | 1.70 | 1.70, 1.72, 1.68 | 0% |
+| Its quickest iteration, which was the traced one | 1.42 | 1.41, 1.45, 1.44 | +1% |
+| `target`, from which nothing was taken | 2.48 | 2.42 | -2% |
+| `target` on [busy hosts](where-the-time-goes.md) | 5.9 | 5.37 | -9% |
+| Its quickest iteration | 3.4 | 3.84 | +13% |
+| `quarter` and `target` with `--network lan` | Not run | 0.83, 0.89 | |
+
+    weft bench simulate target --cores-per-node 4 --precision int8 --optimizer muon --average-iterations 1000 --iterations 20
+
+Busy hosts add `--speeds busy-hosts --gigaflops 85 --byte-nanos 18 --message-micros 800`, which scales the prices to that run's mean node.
+The totals agree better than the parts. On `quarter` the slowest node costs 0.55 s and the round trip 0.34, where the machines had 0.42 and 0.48. The real run also saved versions, which the simulator does not.
+
+A first record counted the nodes of the thin first layer as lastingly 1.9 times slower than the rest. They only multiply in float32. The records leave those places out.
+
+### Following the critical path
+
+We first meant to gather all traces and match their messages. That is three million events for each iteration of `target`, from clocks that agree only within tens of milliseconds, while a hop takes two.
+So each operation inherits six sums from whatever it waited for last, and adds its own wait and work. The sums cross links in the header, at 48 bytes a message. The wire gets what they leave of the node's own elapsed time, so no clocks are compared.
+The simulator uses the same `CriticalPath`. On `quarter` it has 0.09 s of work, 1.05 behind other work, 0.3 waiting to be sent and 0.3 on the wire.
+
+Shifts were booked as round trip, which hid their price. No node can time one by itself, since most of the wait falls on the nodes after it. So `shifts` is what an iteration with a move adds to the median round trip. It is 0.26 s of every iteration of `target`, and 1.3 s on busy hosts.
+
 ## What it said
 
 `quarter` in mixed precision unless stated, in seconds an iteration. Differences under 0.1 s are noise. The trials are in 612d5f5.
