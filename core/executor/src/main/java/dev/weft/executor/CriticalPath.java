@@ -13,6 +13,7 @@ import java.util.Map;
  * before it. Only the sums are kept, and they travel with each message, so no trace has to be gathered. No two nodes' clocks are
  * ever compared: the time on the wire is whatever the sums leave of the whole.
  */
+@SuppressWarnings("EnumOrdinal") // Each operation copies the sums, which must be a plain array for that.
 public final class CriticalPath {
     public enum Part {
         /** The arithmetic of micro-batches. */

@@ -16,14 +16,15 @@ import java.util.random.RandomGenerator;
 record Network(double byteNanos, double messageMicros, double latencyMicros, double gigabits, boolean tunnelled) {
     enum Kind {
         /** As measured between virtual machines; see journal/pipeline-simulator.md. */
-        TUNNELS(new Network(11.7, 530, 1800, 1.6, true)),
+        TUNNELS,
         /** An ordinary network of 10 Gbit/s. These figures are estimates. */
-        LAN(new Network(1.5, 30, 200, 10, false));
+        LAN;
 
-        final Network network;
-
-        Kind(Network network) {
-            this.network = network;
+        Network network() {
+            return switch (this) {
+                case TUNNELS -> new Network(11.7, 530, 1800, 1.6, true);
+                case LAN -> new Network(1.5, 30, 200, 10, false);
+            };
         }
     }
 

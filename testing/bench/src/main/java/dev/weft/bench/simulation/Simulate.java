@@ -186,7 +186,7 @@ public final class Simulate implements Runnable {
     }
 
     private Network network() {
-        Network usual = network.network;
+        Network usual = network.network();
         return new Network(
                 Objects.requireNonNullElse(byteNanos, usual.byteNanos()),
                 Objects.requireNonNullElse(messageMicros, usual.messageMicros()),

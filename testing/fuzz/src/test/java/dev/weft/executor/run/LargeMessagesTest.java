@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class LargeMessagesTest {
     @Test
     void theReceiverLooksForRoomForTheLargestMessageThatCanBeSent(@TempDir Path scratch) {
-        byte[] header = ByteBuffer.allocate(64)
+        byte[] header = ByteBuffer.allocate(128)
                 .putInt(BlockMessage.checkedLength(BlockMessage.LENGTH_MAX))
                 .array();
         MemoryPool pool = new MemoryPool(1 << 20, scratch);
