@@ -51,10 +51,12 @@ It applies wherever `MINIMIZE` tells layers apart, which is with Muon or a `base
 ## Withholding a constant
 
 With a holdout, a constant never beats the best one, and was withheld already. Without, scoring rows after every job would cost the main job a scan. So the job's own scan also sums its labels, for the loss of the best constant and its deviation.
-A result whose smoothed training loss is under that by 1% and three standard errors is no constant, and nothing more is done. Any other is scored on 512 rows, and if it is flat there, on up to 262,144.
+A result whose smoothed training loss is under that by 1% and three standard errors is no constant, and nothing more is done. Any other is scored on 512 rows, and if it is flat there, the labels of up to 262,144 are looked at.
 It is withheld if some input moves the label's mean by four times the predictions' whole range, and by more than chance explains among so many inputs. Noise alone is published, since a constant is its right answer.
 
-We wanted to read only a source's first rows, but a source may have no `LIMIT`. A job that must end waits only so long for a scan, so a timed job skips the check if a scan costs over 600 seconds of a core, and a stopped one over 15.
+At first those rows came from two more scans, which a job that must end [skipped for a large source](bugs/constant-check-skipped-large-jobs.md). They now come from the job's own spool. The last batches themselves would not do, since a small source
+repeats its rows in them, and chance then looks like an effect. So the check takes the whole segments that those batches came from, each once, which does not depend on how faults divided the job into spools.
+A large model cannot score them all, and 512 rows may miss the rare input that it has learned. So the two rows in which each plain effect shows most are scored too.
 Quantiles, programs of one's own, and labels that depend only on two inputs together are not checked.
 
 ## In Weft

@@ -54,6 +54,27 @@ With a label of 0.4%, all nine corrupt nights were withheld: flipped, shuffled a
 So were seven kinds of corrupt night with a log-normal label and 400 held-out rows, for four seeds. A plateau with weights stopped after 1,100 of 30,000 iterations.
 
 **The price of the standard error.** With 40 held-out rows, flipped and shuffled labels and dead features were still withheld. But a night with 30% of its labels flipped was published, and so was one that had lost half of its positives,
-although their losses on fresh rows were 13% and 49% higher. So few rows cannot tell that from chance.
+although their losses on fresh rows were 13% and 49% higher. So few rows cannot tell that from chance, but [other evidence can](#when-doubt-is-no-excuse).
 
 The test of a rare class had compared its sample with another sample, since `holdout_rows = 0` scores all rows only at a check. It now ends on one.
+
+## When doubt is no excuse
+
+A rise within one standard error makes "worse by that much" at most 1.65 times as likely as "no worse". So no rule on the rise and its error alone can part the two: what excuses such a rise is only that a night on the same kind of data seldom gets worse.
+
+| Option | Verdict |
+|---|---|
+| A gross rise needs no significance | One heavy row gives a sound night a rise of 50%, and a corrupt one may show only 3% on 40 rows |
+| Score all held-out rows when in doubt | A scan at the end of a night, and no help where the holdout itself is small |
+| **No excuse once tonight's rows differ from the kept ones** | Chosen |
+
+They differ if the labels' best constant has moved, or if the published version, which has learned nothing from tonight, does 15% and a standard error worse on them. The margin alone then decides on the kept rows, as in 45dc9e81.
+A night on unchanged held-out rows, as in A201, is judged as before. What stays unseen is corruption of the training rows alone that a few clean held-out rows leave in doubt.
+
+We tried 40 held-out rows and six seeds, with a label of 2% and one of 50%. The table counts the nights that were withheld. 45dc9e81 published only four first nights of the rare label, and withheld two of the four sound nights after them.
+
+| Night | Its loss on fresh rows | With the error alone | Now |
+|---|--:|--:|--:|
+| 30% of the labels flipped | +18 to +212% | 12 of 12 | 12 of 12 |
+| Half of the positives lost | +8 to +27% | 10 of 12 | 12 of 12 |
+| Sound | 0 to −2% | 2 of 12 | 2 of 12 |

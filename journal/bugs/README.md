@@ -420,6 +420,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Duplicates lay on both sides of a holdout, so noise was published](duplicates-lay-on-both-sides-of-a-holdout.md) |  | fixed |
 | WRONG | [Rows of weight 0 hid duplicates from the holdout, so noise was published](weightless-rows-hid-duplicates.md) |  | fixed |
 | WRONG | [A rare label in a small category passed for an effect, and an honest constant was withheld](one-rare-label-passed-for-an-effect.md) |  | fixed |
+| WRONG | [A large job without a holdout could publish a constant](constant-check-skipped-large-jobs.md) |  | fixed |
+| WRONG | [With few held-out rows, a corrupt night passed for chance](small-holdout-excused-a-corrupt-night.md) |  | fixed |
 | WRONG | [With a rare label, a better night was withheld as worse](rare-label-withheld-a-better-night.md) | A201 | fixed |
 | WRONG | [`feature_importance` sampled different values instead of rows](importance-sampled-values-instead-of-rows.md) | F5 | fixed |
 | WRONG | [A client in another zone or language than a model's author scored the model's own view with other values, and was not refused](input-of-predict-is-computed-in-the-clients-zone.md) |  | fixed |
@@ -497,6 +499,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A job that ran across the upgrade went on without a word if a mended fault of the SQL engine had changed its rows](job-across-an-upgrade-mixes-mended-rows.md) |  | fixed |
 | PROMISE | [A job failed at its first check of the held-out rows, for want of memory that it held itself](job-held-the-memory-of-its-own-check.md) |  | fixed |
 | PROMISE | [A job that moves no weight can be published](job-that-moves-no-weight-can-be-published.md) |  | fixed |
+| PROMISE | [A stored program with a table named like `b_silent` was refused](revival-took-the-names-of-stored-tables.md) |  | fixed |
 | PROMISE | [NULL labels among the rows that a condition held out withheld every night](late-labels-in-a-holdout-withheld-every-night.md) |  | fixed |
 | PROMISE | [A limit came after scoring unless every column was selected](limit-came-after-scoring.md) |  | fixed |
 | PROMISE | [`CREATE MODEL` does not find a column whose name has an `İ`](model-does-not-find-a-dotted-capital-i.md) |  | fixed |

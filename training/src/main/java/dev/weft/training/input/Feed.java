@@ -23,7 +23,7 @@ public interface Feed extends AutoCloseable {
     /** Forgets a spool that could not be read, so that the next request for its iterations makes another. */
     void discard(Spool spool);
 
-    /** Frees the spools that end before an iteration. */
+    /** Frees the spools that end before an iteration, except those of the last few batches, on which a result may be judged. */
     void releaseBefore(long iteration);
 
     /** Counts every spool that this feed has made, also those that it has freed. It does not block. */

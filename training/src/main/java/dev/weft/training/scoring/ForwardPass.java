@@ -7,7 +7,6 @@ import dev.weft.language.Step;
 import dev.weft.language.WholeOperator;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.product.Products;
-import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.model.ModelException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,14 +22,6 @@ final class ForwardPass {
 
     /** A matrix of the state on the right of a product. */
     private record Stored(Slot slot, boolean transposed) {}
-
-    /** The rows to score. */
-    interface Examples {
-        /** Fills a matrix of zeros with the dense inputs from some column on. */
-        void features(int firstColumn, Matrix into);
-
-        SparseRows keys(int input, int rows);
-    }
 
     private final List<Operator> operators;
     private final int result;
@@ -180,7 +171,7 @@ final class ForwardPass {
     void run(
             VersionWeights weights,
             long iteration,
-            Examples examples,
+            EncodedInputs examples,
             Workspace workspace,
             Consumer<Matrix> predictions) {
         Matrix[] values = new Matrix[operators.size()];
@@ -210,7 +201,7 @@ final class ForwardPass {
             Matrix[] values,
             VersionWeights weights,
             long iteration,
-            Examples examples,
+            EncodedInputs examples,
             Workspace workspace) {
         Matrix out = values[position];
         switch (operators.get(position)) {

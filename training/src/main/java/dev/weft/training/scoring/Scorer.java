@@ -276,14 +276,32 @@ public final class Scorer {
             int[] next = Arrays.copyOfRange(all.rows(), first, Math.min(part.to(), first + chunkRows));
             Span chunk =
                     Span.of(all.encoder().rowsToEncodeAtOnce(all.page(), next)).shift(first);
-            // Rows do not affect each other, so padding to a few sizes saves binding the program for every size.
-            ForwardPass pass = forward(Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1)));
             var examples = new EncodedRows(all.encoder(), all.page(), Arrays.copyOf(next, chunk.length()));
             try (var _ = EncodingMemory.reserve(all.encoder().heapBytes(all.page(), examples.rows()))) {
-                run(pass, examples, workspace, result -> report(result, ofLogits, chunk, predictions));
+                run(passFor(chunk), examples, workspace, result -> report(result, ofLogits, chunk, predictions));
             }
             first = chunk.to();
         }
+    }
+
+    /** Predicts so many rows that are encoded already. */
+    public void score(int rows, Function<Span, EncodedInputs> examples, Predictions predictions) {
+        boolean ofLogits = predictsLogits();
+        try (var workspace = new Workspace(PASS_BYTES_FREE)) {
+            for (int first = 0; first < rows; first += chunkRows) {
+                var chunk = new Span(first, Math.min(rows, first + chunkRows));
+                run(
+                        passFor(chunk),
+                        examples.apply(chunk),
+                        workspace,
+                        result -> report(result, ofLogits, chunk, predictions));
+            }
+        }
+    }
+
+    /** Rows do not affect each other, so padding to a few sizes saves binding the program for every size. */
+    private ForwardPass passFor(Span chunk) {
+        return forward(Math.max(CHUNK_ROWS_MIN, Integer.highestOneBit(2 * chunk.length() - 1)));
     }
 
     /** By embedded column, how many rows have keys, of which the version has learned none. Columns without such rows are left out. */
@@ -308,7 +326,7 @@ public final class Scorer {
         return counts;
     }
 
-    private void run(ForwardPass pass, ForwardPass.Examples examples, Workspace workspace, Consumer<Matrix> result) {
+    private void run(ForwardPass pass, EncodedInputs examples, Workspace workspace, Consumer<Matrix> result) {
         if (pass.peakBytes() <= PASS_BYTES_FREE) {
             pass.run(weights, version + 1, examples, workspace, result);
             return;
@@ -319,7 +337,7 @@ public final class Scorer {
         }
     }
 
-    private record EncodedRows(FeatureEncoder encoder, RowPage page, int[] rows) implements ForwardPass.Examples {
+    private record EncodedRows(FeatureEncoder encoder, RowPage page, int[] rows) implements EncodedInputs {
         @Override
         public void features(int firstColumn, Matrix into) {
             encoder.encode(page, rows, firstColumn, into);

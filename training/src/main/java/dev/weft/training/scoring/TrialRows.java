@@ -10,7 +10,7 @@ import java.util.List;
  * Made-up examples, the same everywhere, which have no keys. They keep to what real rows can be, since a program may rely on
  * that: a category has one input that is 1, and numbers that reach the program as they are may be the shares of a whole.
  */
-record TrialRows(List<Feature> columns) implements ForwardPass.Examples {
+record TrialRows(List<Feature> columns) implements EncodedInputs {
     @Override
     public void features(int firstColumn, Matrix into) {
         for (int row = 0; row < into.rows(); row++) {

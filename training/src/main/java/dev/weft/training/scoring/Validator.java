@@ -55,13 +55,18 @@ public interface Validator {
     /** The loss on drawn rows of the one prediction that best suits them and the others together. */
     float lossOfSharedConstant(Model model, FileRef rows, FileRef others);
 
-    /** Whether a version predicts about the same for all of some rows of its source, although their labels plainly depend on an input. */
-    default boolean ignoresItsInputs(TrainingRecipe recipe, Version version, Lease lease) {
+    /** Whether a version predicts about the same for all of the rows that it last trained on, although their labels plainly depend on an input. */
+    default boolean ignoresItsInputs(TrainingRecipe recipe, Version version) {
         return false;
     }
 
     /** The loss of a version on all held-out rows, which takes a scan of the whole source. */
     float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version);
+
+    /** The standard error of a version's loss on drawn rows. */
+    default double errorOfLoss(Scorers.Subject subject, FileRef rows) {
+        return 0;
+    }
 
     /** The standard error of the difference between two versions' losses on the same drawn rows. */
     double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef rows);

@@ -1,5 +1,7 @@
 package dev.weft.language.network;
 
+import com.google.common.collect.Streams;
+import dev.weft.language.ExtraInputs;
 import dev.weft.language.ProgramException;
 import dev.weft.language.syntax.IndexBracket;
 import dev.weft.language.syntax.ProgramParser;
@@ -27,7 +29,15 @@ final class AddedDefinitions {
 
     private final int linesBefore;
 
-    AddedDefinitions(ProgramText program, ProgramText.Minimize clause) {
+    private final List<String> tableNames;
+
+    AddedDefinitions(ProgramText program, ProgramText.Minimize clause, ExtraInputs inputs) {
+        this.tableNames = Streams.concat(
+                        program.definitions().stream()
+                                .map(definition -> definition.head().family()),
+                        inputs.groups().stream().map(ExtraInputs.Group::name),
+                        inputs.keys().stream().flatMap(keys -> keys.name().stream()))
+                .toList();
         program.definitions().stream()
                 .flatMap(definition -> definition.head().brackets().stream().skip(1))
                 .forEach(bracket -> variableOf(bracket).ifPresent(indexNames::add));
@@ -82,6 +92,14 @@ final class AddedDefinitions {
 
     private static Optional<String> variableOf(IndexBracket bracket) {
         return bracket instanceof IndexBracket.Range range ? range.variable() : Optional.empty();
+    }
+
+    /** An ending that no table of the program or of the batch has, for added tables whose names nobody relies on. */
+    String unusedEnding(String stem) {
+        return Stream.iterate(stem, ending -> ending + "_")
+                .filter(ending -> tableNames.stream().noneMatch(name -> name.endsWith(ending)))
+                .findFirst()
+                .orElseThrow();
     }
 
     String unusedName(String stem) {

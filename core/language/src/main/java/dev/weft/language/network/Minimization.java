@@ -46,11 +46,11 @@ public final class Minimization {
     private final Optimization options;
     private final AddedDefinitions added;
 
-    private Minimization(ProgramText program, ProgramText.Minimize clause, Optimization options) {
+    private Minimization(ProgramText program, ProgramText.Minimize clause, Optimization options, Signature signature) {
         this.program = program;
         this.clause = clause;
         this.options = options;
-        this.added = new AddedDefinitions(program, clause);
+        this.added = new AddedDefinitions(program, clause, signature.inputs());
     }
 
     /**
@@ -63,25 +63,27 @@ public final class Minimization {
             return next.apply(program);
         }
         if (options.treatsAllTablesAlike() && !options.averages()) {
-            return expand(program, options, new LinkedHashMap<>(), next);
+            return expand(program, options, signature, new LinkedHashMap<>(), next);
         }
         // A first, plain expansion shows the layers. It also finds the program's mistakes, while no name has been
         // changed.
         SequencedMap<Slot, Layer> layers = expand(
                 program,
                 options.averagedOver(0),
+                signature,
                 new LinkedHashMap<>(),
                 plain -> Layer.allOf(new UnrolledProgram(
                         plain.withLoss(program.minimize().get().loss()), signature)));
-        return expand(program, options, layers, next);
+        return expand(program, options, signature, layers, next);
     }
 
     private static <T> T expand(
             ProgramText program,
             Optimization options,
+            Signature signature,
             SequencedMap<Slot, Layer> layers,
             Function<ProgramText, T> next) {
-        Minimization minimization = new Minimization(program, program.minimize().orElseThrow(), options);
+        Minimization minimization = new Minimization(program, program.minimize().orElseThrow(), options, signature);
         try {
             return next.apply(minimization.expanded(layers));
         } catch (ProgramException e) {

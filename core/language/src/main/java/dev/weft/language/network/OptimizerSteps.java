@@ -143,8 +143,9 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
 
     /** Defines the tables as they are after their {@link #revival}, and returns that family. */
     private String revived(TrainedTables tables) {
-        added.define(tables, "$W_revived[$I:1...]$P AS ($W[$I-1]$X%s)", revival(tables));
-        return "$W_revived";
+        String family = "$W" + added.unusedEnding("_revived");
+        added.define(tables, "%s[$I:1...]$P AS ($W[$I-1]$X%s)", family, revival(tables));
+        return family;
     }
 
     /**
@@ -155,11 +156,11 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
     private String revival(TrainedTables tables) {
         return tables.layer()
                 .bias()
-                .map(bias -> "\n    - least(0.5, %d * %s) * %s_silent[$I]$X * %s"
+                .map(bias -> "\n    - least(0.5, %d * %s) * %s[$I]$X * %s"
                         .formatted(
                                 REVIVAL_IN_RATES,
                                 options.schedule().text(added.iteration()),
-                                bias,
+                                silent(bias),
                                 bias.equals(tables.family())
                                         ? "($W[$I-1]$X - %s)".formatted(REVIVED_BIAS)
                                         : "$W[$I-1]$X"))
@@ -171,9 +172,19 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
      * there. It goes by the momenta of the iteration before, so no update waits for it.
      */
     private void silence(TrainedTables biases) {
-        added.define(biases, """
-                $W_silent[$I:1...]$P AS (
-                    step(%s - abs($W_moment1[$I-1]$X)) * step(total(abs($W_moment1[$I-1]%s)) - %s))""", SILENT_MOMENTUM, biases.indices().replaceFirst("]$", "+1]"), HEARD_MOMENTUM);
+        added.define(
+                biases,
+                """
+                %s[$I:1...]$P AS (
+                    step(%s - abs($W_moment1[$I-1]$X)) * step(total(abs($W_moment1[$I-1]%s)) - %s))""",
+                silent(biases.family()),
+                SILENT_MOMENTUM,
+                biases.indices().replaceFirst("]$", "+1]"),
+                HEARD_MOMENTUM);
+    }
+
+    private String silent(String biases) {
+        return biases + added.unusedEnding("_silent");
     }
 
     /** Muon leaves the other tables to Adam. */

@@ -3,6 +3,7 @@ package dev.weft.language.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.language.ExtraInputs;
 import dev.weft.language.ProgramException;
 import dev.weft.language.Signature;
 import dev.weft.language.Slot;
@@ -77,6 +78,31 @@ final class RecipeTest {
             }
             assertThat(least).as("layer %d", dead).isLessThan(ofConstant / 4);
         }
+    }
+
+    /** Programs that are older than the revival of units may use the names of its tables. */
+    @ParameterizedTest
+    @CsvSource({"b_silent, own", "w_revived, own", "b_revived, b_revived_", "own, b_silent", "own, w_revived"})
+    void theRevivalTakesNoNameThatIsInUse(String table, String group) {
+        Run.Batch batch = batch();
+        Run named = withNames(table, group);
+        Run plain = withNames("own", "inputs");
+        for (int iteration = 1; iteration <= 3; iteration++) {
+            assertThat(named.step(batch)).isEqualTo(plain.step(batch));
+        }
+        named.assertSameBits(plain);
+    }
+
+    private static Run withNames(String table, String group) {
+        String text = """
+                w[0][1] AS (random_blocks(9, 4)), w[0][2] AS (random_blocks(4, 1, stream => 1)),
+                b[0][1] AS (zero_blocks(1, 4)), b[0][2] AS (zero_blocks(1, 1)),
+                %1$s[i:1...] AS (relu(matmul(%2$s[i], w[i-1][1]) + b[i-1][1])),
+                cost[i:1...] AS (mean(pow(matmul(%1$s[i], w[i-1][2]) + b[i-1][2] - labels[i], 2)))
+                MINIMIZE cost[i] OVER w, b""".formatted(table, group);
+        var inputs = new ExtraInputs(List.of(), List.of(new ExtraInputs.Group(group, 0, 9)));
+        return new Run(ProgramCompiler.bind(
+                text, new Signature(ROWS, 9, 1, 1, SIGNATURE.constants(), inputs), MUON.averagedOver(5)));
     }
 
     @Test

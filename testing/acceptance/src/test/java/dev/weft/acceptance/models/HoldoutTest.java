@@ -179,6 +179,22 @@ final class HoldoutTest {
         }
     }
 
+    /** The rise on the earlier rows is the one that is published above, but now tonight's held-out rows have changed as well. */
+    @Test
+    void aRiseWithinItsStandardErrorIsWithheldIfTheDataHasVisiblyChanged() {
+        String rows =
+                "CREATE OR REPLACE TABLE doubts AS SELECT n AS id, sin(n) AS x, IF(n > 1000, %s, sin(n) * %s) AS y, IF(n = 1500, 1500, 1) AS w FROM TABLE(sequence(1, 2000)) t(n)";
+        sql.execute(rows.formatted("sin(n) * IF(n = 1500, 1, 1.13)", "1"));
+        sql.execute("""
+                CREATE OR REPLACE MODEL doubted WITH (label = 'y', task = 'regression', id = 'id', sample_weight = 'w', holdout = 'id > 1000',
+                    hidden = ARRAY[], optimizer = 'sgd', learning_rate = 0.2, batch_size = 1000) AS TABLE doubts""");
+        sql.run("TRAIN MODEL doubted FOR 150 ITERATIONS");
+        sql.execute(rows.formatted("sin(n) * 1.6", "1.1"));
+
+        assertThat((String) row(sql, "TRAIN MODEL doubted FOR 150 ITERATIONS").get("not_published_because"))
+                .contains("kept with the published version");
+    }
+
     @Test
     void duplicatesOfNoiseAreHeldOutTogetherAndSoNotPublished() {
         String noise = "SELECT %s, sin(n * n + 0.5) > 0 AS y FROM TABLE(sequence(1, 300)) t(n), TABLE(sequence(1, %d))";

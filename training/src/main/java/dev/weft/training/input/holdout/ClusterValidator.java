@@ -36,6 +36,8 @@ import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.spool.ClusterFeeds;
+import dev.weft.training.input.spool.RecentRows;
 import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
@@ -104,7 +106,7 @@ public final class ClusterValidator implements Validator {
 
     record Scoring(Scorers.Subject subject, Contents contents, FileRef file) {}
 
-    record Comparison(Scoring scoring, Scorers.Subject rival) {}
+    record Comparison(Scoring scoring, Optional<Scorers.Subject> rival) {}
 
     /** The sum of some rows' losses, each multiplied by its row's weight, and the sum of those weights. */
     record Total(ExactSum losses, ExactSum weights) {}
@@ -114,16 +116,18 @@ public final class ClusterValidator implements Validator {
     private final Scorers scorers;
     private final SourceEngine sourceEngine;
     private final CheckDealer dealer;
+    private final ClusterFeeds feeds;
     private final ScanRunner scans;
     private final Drawings drawings;
 
     public ClusterValidator(
-            ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, ScanRunner scans) {
+            ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, ClusterFeeds feeds) {
         this.node = node;
         this.store = store;
         this.scorers = scorers;
         this.sourceEngine = sourceEngine;
-        this.scans = scans;
+        this.feeds = feeds;
+        this.scans = feeds.scans();
         this.drawings = Drawings.NONE;
         this.dealer = new CheckDealer(node.membership());
         node.rpc().handle(SCORE, scoring -> onOwnThreads(() -> scoreHere(scoring)));
@@ -135,6 +139,7 @@ public final class ClusterValidator implements Validator {
         store = shared.store;
         scorers = shared.scorers;
         sourceEngine = shared.sourceEngine;
+        feeds = shared.feeds;
         scans = shared.scans;
         dealer = shared.dealer;
         this.drawings = drawings;
@@ -265,7 +270,16 @@ public final class ClusterValidator implements Validator {
     }
 
     @Override
+    public double errorOfLoss(Scorers.Subject subject, FileRef rows) {
+        return error(subject, Optional.empty(), rows);
+    }
+
+    @Override
     public double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef rows) {
+        return error(one, Optional.of(other), rows);
+    }
+
+    private double error(Scorers.Subject one, Optional<Scorers.Subject> other, FileRef rows) {
         Manifest manifest = store.readManifest(rows);
         Contents contents = contentsOf(manifest);
         LossGap gap = LossGap.empty();
@@ -373,7 +387,10 @@ public final class ClusterValidator implements Validator {
         StoredRows rows = StoredRows.read(scoring.contents.columns, store.readAll(scoring.file));
         WeightedLabels labels = labelsFor(scoring.subject, scoring.contents);
         double[] own = losses(scoring.subject, scoring.contents, rows);
-        double[] ofRival = losses(comparison.rival, scoring.contents, rows);
+        double[] ofRival = comparison
+                .rival
+                .map(rival -> losses(rival, scoring.contents, rows))
+                .orElse(new double[own.length]);
         LossGap gap = LossGap.empty();
         for (int row = 0; row < own.length; row++) {
             gap.add(own[row] - ofRival[row], labels.weight(rows, row));
@@ -434,8 +451,10 @@ public final class ClusterValidator implements Validator {
     }
 
     @Override
-    public boolean ignoresItsInputs(TrainingRecipe recipe, Version version, Lease lease) {
-        return new ConstancyCheck(scans, store, scorers, sourceEngine, recipe, lease).ignoresItsInputs(version);
+    public boolean ignoresItsInputs(TrainingRecipe recipe, Version version) {
+        try (RecentRows rows = feeds.recentRows(recipe, drawings, version.number())) {
+            return new ConstancyCheck(scorers, new Scorers.Subject(recipe.model(), version), rows).ignoresItsInputs();
+        }
     }
 
     private static FrozenQuery heldOutSource(TrainingRecipe recipe) {

@@ -1,47 +1,34 @@
 package dev.weft.training.input.holdout;
 
-import dev.weft.store.FileRef;
-import dev.weft.store.Lease;
-import dev.weft.store.Store;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.encoding.RowPage;
-import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.FeedException;
-import dev.weft.training.input.scan.ScanResult;
-import dev.weft.training.input.scan.ScanRunner;
-import dev.weft.training.input.scan.SourceEngine;
-import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.spool.RecentRows;
 import dev.weft.training.model.ModelException;
+import dev.weft.training.scoring.EncodedInputs;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
-import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.version.TrainingRecipe;
-import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.concurrent.Executors;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Looks whether a version is constant where its labels are not. A few rows show most versions to be none, and only the others are
  * tried on many. It runs on a gateway.
  */
-record ConstancyCheck(
-        ScanRunner scans, Store store, Scorers scorers, SourceEngine sourceEngine, TrainingRecipe recipe, Lease lease) {
+record ConstancyCheck(Scorers scorers, Scorers.Subject subject, RecentRows rows) {
     private static final Logger LOG = Logger.get(ConstancyCheck.class);
     private static final int FIRST_ROWS = 512;
-    private static final long WORK_MAX = 1L << 36;
-    private static final int ROWS_MAX = 1 << 18;
-    private static final long BYTES_MAX = 32L << 20;
 
-    /** What a stored value takes beside its content. */
-    private static final int VALUE_BYTES = 24;
+    /** Of the rows that take more than this to score, only those that show an effect best are scored. */
+    private static final long WORK_MAX = 1L << 36;
 
     /** Predictions that lie further apart than this share of the label's scale, or of certainty, are not looked into. */
     private static final double FLAT_SHARE = 0.01;
@@ -50,52 +37,36 @@ record ConstancyCheck(
     private static final double EFFECT_IN_RANGES = 4;
 
     /** It is false if that cannot be told. */
-    boolean ignoresItsInputs(Version version) {
+    boolean ignoresItsInputs() {
         try {
-            Scorer scorer = scorers.of(new Scorers.Subject(recipe.model(), version));
-            Encoding encoding = scorer.encoding();
-            List<SourceColumn> all = sourceEngine.columns(source());
-            List<SourceColumn> columns = encoding.columns().stream()
-                    .map(name -> all.get(SourceColumn.positionOf(name, all)))
-                    .toList();
-            long rowBytes = encoding.typicalExampleBytes() + (long) VALUE_BYTES * columns.size();
-            int rows = Math.clamp(
-                    Math.min(BYTES_MAX / rowBytes, Math.max(FIRST_ROWS, WORK_MAX / Math.max(1, scorer.workForARow()))),
-                    1,
-                    ROWS_MAX);
-            if (!(rangeOfPredictions(scorer, columns, Math.min(rows, FIRST_ROWS), _ -> {})
-                    <= FLAT_SHARE * unitOf(encoding))) {
+            Scorer scorer = scorers.of(subject);
+            var outputs = new DoubleSummaryStatistics[InputEffects.groupsOf(scorer.width())];
+            Arrays.setAll(outputs, _ -> new DoubleSummaryStatistics());
+            rows.visit(FIRST_ROWS, part -> predict(scorer, part, _ -> true, outputs));
+            if (!(rangeOf(outputs) <= FLAT_SHARE * unitOf(scorer.encoding()))) {
                 return false;
             }
-            var effects = new InputEffects(encoding, columns);
-            double range = rangeOfPredictions(scorer, columns, rows, effects::add);
-            return effects.largestPlain() > EFFECT_IN_RANGES * range;
+            var effects = new InputEffects(scorer.encoding());
+            rows.visit(Integer.MAX_VALUE, effects::add);
+            InputEffects.Plain plain = effects.plain();
+            if (!(plain.largest() > EFFECT_IN_RANGES * rangeOf(outputs))) {
+                return false;
+            }
+            long affordable = WORK_MAX / Math.max(1, scorer.workForARow());
+            IntPredicate further = row -> row >= FIRST_ROWS
+                    && (row < affordable || plain.tellingRows().contains(row));
+            rows.visit(Integer.MAX_VALUE, part -> predict(scorer, part, further, outputs));
+            return plain.largest() > EFFECT_IN_RANGES * rangeOf(outputs);
         } catch (FeedException | EncodingException | ModelException e) {
             LOG.warn(
                     "Model '%s' cannot be checked for constant predictions: %s",
-                    recipe.model().name(), e.getMessage());
+                    subject.model().name(), e.getMessage());
             return false;
         }
     }
 
-    private FrozenQuery source() {
-        return recipe.source().running(recipe.model().definition().trainingSource());
-    }
-
-    /** Draws so many different rows, hands them on, and gives the widest range of the prediction, or of a group of classes. */
-    private double rangeOfPredictions(Scorer scorer, List<SourceColumn> columns, int rows, Consumer<StoredRows> drawn) {
-        var task = new SourceScan.Sample(scorer.encoding().columns(), Map.of(), rows);
-        List<FileRef> files;
-        try (ScanResult scan = scans.run(source(), task)) {
-            files = scan.sealLowest(task, lease);
-        }
-        var outputs = new DoubleSummaryStatistics[InputEffects.groupsOf(scorer.width())];
-        Arrays.setAll(outputs, _ -> new DoubleSummaryStatistics());
-        for (FileRef file : files) {
-            StoredRows stored = StoredRows.read(columns, store.readAll(file));
-            drawn.accept(stored);
-            scorers.onOwnThread(() -> predict(scorer, columns, stored.page(), outputs));
-        }
+    /** The widest range of the prediction, or of a group of classes. */
+    private static double rangeOf(DoubleSummaryStatistics[] outputs) {
         return Arrays.stream(outputs)
                 .mapToDouble(output -> output.getMax() - output.getMin())
                 .max()
@@ -108,17 +79,47 @@ record ConstancyCheck(
                 : 1;
     }
 
-    private static boolean predict(
-            Scorer scorer, List<SourceColumn> columns, RowPage page, DoubleSummaryStatistics[] outputs) {
-        scorer.score(scorer.encoderOf(columns), page, (_, values) -> {
-            double[] groups = new double[outputs.length];
-            for (int at = 0; at < values.length; at++) {
-                groups[at % groups.length] += values[at];
+    private void predict(Scorer scorer, RecentRows.Part part, IntPredicate wanted, DoubleSummaryStatistics[] outputs) {
+        int[] chosen = IntStream.range(0, part.size)
+                .filter(row -> wanted.test(part.first + row))
+                .toArray();
+        scorers.onOwnThread(Executors.callable(() -> scorer.score(
+                chosen.length,
+                chunk -> new Chosen(part, Arrays.copyOfRange(chosen, chunk.from(), chunk.to())),
+                (_, values) -> {
+                    double[] groups = new double[outputs.length];
+                    for (int at = 0; at < values.length; at++) {
+                        groups[at % groups.length] += values[at];
+                    }
+                    for (int group = 0; group < groups.length; group++) {
+                        outputs[group].accept(groups[group]);
+                    }
+                })));
+    }
+
+    private record Chosen(RecentRows.Part part, int[] rows) implements EncodedInputs {
+        @Override
+        public void features(int firstColumn, Matrix into) {
+            for (int at = 0; at < rows.length; at++) {
+                int row = at;
+                part.nonZeros(rows[at], (position, value) -> {
+                    if (firstColumn <= position && position < firstColumn + into.cols()) {
+                        into.set(row, position - firstColumn, value);
+                    }
+                });
             }
-            for (int group = 0; group < groups.length; group++) {
-                outputs[group].accept(groups[group]);
+        }
+
+        @Override
+        public SparseRows keys(int input, int rowCount) {
+            var keys = new SparseRows.Builder(rowCount);
+            for (int at = 0; at < rowCount; at++) {
+                if (at < rows.length) {
+                    part.keys(rows[at], input, keys::add);
+                }
+                keys.endRow();
             }
-        });
-        return true;
+            return keys.build();
+        }
     }
 }

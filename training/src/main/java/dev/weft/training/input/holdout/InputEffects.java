@@ -1,17 +1,16 @@
 package dev.weft.training.input.holdout;
 
-import dev.weft.tensor.Matrix;
-import dev.weft.training.encoding.Cells;
+import dev.weft.tensor.SplitMix;
 import dev.weft.training.encoding.Encoding;
-import dev.weft.training.encoding.FeatureEncoder;
-import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
-import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.encoding.StoredRows;
+import dev.weft.training.input.spool.RecentRows;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,13 +20,23 @@ import java.util.stream.Stream;
 final class InputEffects {
     private static final int CLASS_GROUPS = 4;
     private static final int KEY_GROUPS = 16;
-    private static final int VALUES_AT_ONCE = 1 << 18;
+    private static final int TELLING_EFFECTS_MAX = 256;
 
     /** The standard errors by which an effect must exceed the largest that chance would give. */
     private static final double CAUTION = 2;
 
     /** Rounding gives an input that never varies about this share of its square for a variance. */
     private static final double NEGLIGIBLE = 1e-9;
+
+    /**
+     * The effects that chance does not explain.
+     *
+     * @param largest change of the label over two deviations of an input, in the units of a prediction
+     * @param tellingRows those in which the largest effects show most
+     */
+    record Plain(double largest, Set<Integer> tellingRows) {}
+
+    private record Effect(double size, Sums input) {}
 
     /** The weighted sums of one input x beside one label y. Rows in which x is 0 add nothing to them. */
     private static final class Sums {
@@ -44,22 +53,31 @@ final class InputEffects {
 
         double errorXx;
 
-        void add(double input, double label, double weight, double squaredWeight) {
+        /** The extremes of the terms of xy, and their rows. */
+        double highest = Double.NEGATIVE_INFINITY;
+
+        double lowest = Double.POSITIVE_INFINITY;
+        int highestRow;
+        int lowestRow;
+
+        void add(int row, double input, double label, double weight) {
+            double term = weight * input * label;
+            highestRow = term > highest ? row : highestRow;
+            lowestRow = term < lowest ? row : lowestRow;
+            highest = Math.max(highest, term);
+            lowest = Math.min(lowest, term);
             x += weight * input;
             xx += weight * input * input;
-            xy += weight * input * label;
+            xy += term;
             xxy += weight * input * input * label;
-            reach = Math.max(reach, weight == 0 ? 0 : Math.abs(input) * squaredWeight / weight);
-            errorX += squaredWeight * input;
-            errorXx += squaredWeight * input * input;
+            reach = Math.max(reach, Math.abs(input) * weight);
+            errorX += weight * weight * input;
+            errorXx += weight * weight * input * input;
         }
     }
 
     private final Encoding encoding;
-    private final FeatureEncoder features;
-    private final LabelEncoder encoder;
-    private final WeightedLabels labels;
-    private final int[] keys;
+    private final int keyInputs;
     private final boolean classified;
 
     /** For each label, the sums of each input, and last those of the label itself. */
@@ -68,18 +86,13 @@ final class InputEffects {
     private double weights;
     private double squaredWeights;
 
-    InputEffects(Encoding encoding, List<SourceColumn> columns) {
+    InputEffects(Encoding encoding) {
         this.encoding = encoding;
         PredictionTarget target = encoding.target().orElseThrow();
-        features = new FeatureEncoder(encoding, columns);
-        encoder = new LabelEncoder(target, columns);
-        labels = new WeightedLabels(encoding, columns, Optional.empty());
-        keys = encoding.embedded().stream()
-                .mapToInt(feature -> SourceColumn.positionOf(feature.column(), columns))
-                .toArray();
+        keyInputs = encoding.keyNames().size();
         classified = target instanceof PredictionTarget.Classes;
         sums = new Sums[groupsOf(target.width())][];
-        int inputs = encoding.featureWidth() + KEY_GROUPS * keys.length;
+        int inputs = encoding.featureWidth() + KEY_GROUPS * keyInputs;
         Arrays.setAll(sums, _ -> Stream.generate(Sums::new).limit(inputs + 1L).toArray(Sums[]::new));
     }
 
@@ -88,51 +101,35 @@ final class InputEffects {
         return Math.min(CLASS_GROUPS, classes);
     }
 
-    void add(StoredRows stored) {
-        int[] usable = IntStream.range(0, stored.page().size())
-                .filter(row -> Double.isFinite(encoder.encode(stored.page(), row)))
-                .toArray();
-        int width = encoding.featureWidth();
-        int step = Math.max(1, VALUES_AT_ONCE / width);
-        for (int first = 0; first < usable.length; first += step) {
-            int[] rows = Arrays.copyOfRange(usable, first, Math.min(usable.length, first + step));
-            Matrix inputs = Matrix.zeros(rows.length, width);
-            features.encode(stored.page(), rows, 0, inputs);
-            for (int at = 0; at < rows.length; at++) {
-                add(stored, rows[at], inputs, at);
-            }
+    void add(RecentRows.Part part) {
+        for (int row = 0; row < part.size; row++) {
+            add(part, row);
         }
     }
 
-    private void add(StoredRows stored, int row, Matrix inputs, int at) {
-        double weight = labels.weight(stored, row);
-        double squared = weight * weight / stored.copies()[row];
+    private void add(RecentRows.Part part, int row) {
+        double weight = part.weight(row);
+        float encoded = part.label(row);
         weights += weight;
-        squaredWeights += squared;
-        double encoded = encoder.encode(stored.page(), row);
+        squaredWeights += weight * weight;
+        BitSet keyGroups = new BitSet();
+        for (int input = 0; input < keyInputs; input++) {
+            int first = input * KEY_GROUPS;
+            part.keys(row, input, (key, _) -> keyGroups.set(first + Math.floorMod(SplitMix.mix(key), KEY_GROUPS)));
+        }
+        int number = part.first + row;
         for (int group = 0; group < sums.length; group++) {
             double label = !classified ? encoded : (int) encoded % sums.length == group ? 1 : 0;
             Sums[] each = sums[group];
-            for (int input = 0; input < inputs.cols(); input++) {
-                if (inputs.get(at, input) != 0) {
-                    each[input].add(inputs.get(at, input), label, weight, squared);
-                }
-            }
-            for (int key = 0; key < keys.length; key++) {
-                Cells cells = stored.page().column(keys[key]);
-                if (!cells.isNull(row)) {
-                    each[inputs.cols() + key * KEY_GROUPS + Math.floorMod(cells.hash(row), KEY_GROUPS)].add(
-                            1, label, weight, squared);
-                }
-            }
-            each[each.length - 1].add(label, label, weight, squared);
+            part.nonZeros(row, (input, value) -> each[input].add(number, value, label, weight));
+            keyGroups.stream().forEach(at -> each[each.length - 2 - at].add(number, 1, label, weight));
+            each[each.length - 1].add(number, label, label, weight);
         }
     }
 
-    /** The largest change of the label over two deviations of an input, in the units of a prediction, among those that chance does not explain. */
-    double largestPlain() {
+    Plain plain() {
         double needed = CAUTION + Math.sqrt(2 * StrictMath.log((double) sums.length * sums[0].length));
-        double largest = 0;
+        List<Effect> effects = new ArrayList<>();
         for (Sums[] each : sums) {
             Sums label = each[each.length - 1];
             for (int at = 0; at + 1 < each.length; at++) {
@@ -145,13 +142,20 @@ final class InputEffects {
                 // skew.
                 double byChance = needed * error + needed * needed / 6 * skewOf(label) * input.reach / weights;
                 if (varianceOf(input) > NEGLIGIBLE * mean * mean && error > 0 && covariance > byChance) {
-                    largest = Math.max(largest, 2 * covariance / Math.sqrt(varianceOf(input)));
+                    effects.add(new Effect(2 * covariance / Math.sqrt(varianceOf(input)), input));
                 }
             }
         }
-        return encoding.target().orElseThrow() instanceof PredictionTarget.Quantity quantity
-                ? quantity.inUnitsOfLabel(largest) - quantity.inUnitsOfLabel(0)
-                : largest;
+        effects.sort(Comparator.comparingDouble(Effect::size).reversed());
+        double largest = effects.isEmpty() ? 0 : effects.getFirst().size();
+        return new Plain(
+                encoding.target().orElseThrow() instanceof PredictionTarget.Quantity quantity
+                        ? quantity.inUnitsOfLabel(largest) - quantity.inUnitsOfLabel(0)
+                        : largest,
+                effects.stream()
+                        .limit(TELLING_EFFECTS_MAX)
+                        .flatMap(effect -> Stream.of(effect.input().highestRow, effect.input().lowestRow))
+                        .collect(Collectors.toSet()));
     }
 
     /** The size of a label's third central moment, over its variance. */

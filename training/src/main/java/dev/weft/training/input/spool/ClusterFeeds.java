@@ -174,6 +174,12 @@ public final class ClusterFeeds implements Feeds {
         return new SpoolReader(store, segments);
     }
 
+    /** Rows from the last batches up to an iteration, found in what their job keeps. It runs on a gateway. */
+    public RecentRows recentRows(TrainingRecipe recipe, Drawings drawings, long last) {
+        FeedSpec spec = recipe.feedSpec(store);
+        return new RecentRows(store, segments, open(spec, drawings), spec, recipe.after(), last);
+    }
+
     /**
      * The id's column in one run, whose tables may have been replaced since the model was created. It runs on a
      * gateway.

@@ -204,7 +204,8 @@ final class SpooledFeed implements Feed {
 
     @Override
     public void releaseBefore(long iteration) {
-        release(sample -> sample.index.inBatchesOf(spec.batchSize()).lastIteration() < iteration);
+        long kept = iteration - RecentRows.iterationsOf(spec);
+        release(sample -> sample.index.inBatchesOf(spec.batchSize()).lastIteration() < kept);
     }
 
     @Override

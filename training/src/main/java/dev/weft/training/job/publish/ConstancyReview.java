@@ -1,8 +1,6 @@
 package dev.weft.training.job.publish;
 
 import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.store.OpenLease;
-import dev.weft.store.Store;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.ModelOptions;
@@ -17,33 +15,15 @@ import java.util.Optional;
  * Keeps a constant from being published where no held-out rows would. A result whose training loss has beaten the best constant is
  * none, so most jobs score nothing for this.
  */
-record ConstancyReview(Store store, Validator validator) {
-    /** A job that must end waits only so long for a scan, and its result would be withheld for that alone. These are seconds of a core. */
-    private static final double SCAN_MAX = 600;
-
-    private static final double SCAN_AFTER_A_STOP_MAX = 15;
-
+record ConstancyReview(Validator validator) {
     Optional<String> objection(Snapshot snapshot, Job job) {
         TrainingRecipe recipe = job.recipe().orElseThrow();
         return Versions.latest(snapshot, recipe.model())
                 .filter(result -> job.hasMade(result) && !result.isUntrained() && mayBeConstant(job, result))
-                .filter(_ -> hasTimeToScan(job))
-                .filter(result -> {
-                    try (OpenLease open =
-                            store.openLease("rows of model " + recipe.model().name())) {
-                        return validator.ignoresItsInputs(recipe, result, open.lease());
-                    }
-                })
+                .filter(result -> validator.ignoresItsInputs(recipe, result))
                 .map(result ->
                         "Version %d predicts nearly the same for every row, although the label plainly depends on the inputs; train for longer, or try optimizer = 'adam' or a lower learning_rate"
                                 .formatted(result.number()));
-    }
-
-    private static boolean hasTimeToScan(Job job) {
-        double cost = job.recipe().orElseThrow().model().inputs().scanCoreSeconds();
-        return job.stopping()
-                ? cost <= SCAN_AFTER_A_STOP_MAX
-                : job.terms().deadline().isEmpty() || cost <= SCAN_MAX;
     }
 
     /** A quantile may be constant where the mean is not, and the loss of a program of one's own may be anything. */

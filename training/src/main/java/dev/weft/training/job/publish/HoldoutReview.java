@@ -288,15 +288,30 @@ final class HoldoutReview {
         }
         float publishedThen = loss(published, kept.get());
         float resultThen = loss(result, kept.get());
-        return compare(
-                        result,
-                        published,
-                        new Losses(resultThen, publishedThen, () -> error(result, published, kept.get())),
-                        which)
+        Supplier<Double> error =
+                () -> dataHasChanged(result, published, kept.get()) ? 0 : error(result, published, kept.get());
+        return compare(result, published, new Losses(resultThen, publishedThen, error), which)
                 .filter(_ -> feedsResult(kept.get(), published)
                         || !doesAsWellTonight(publishedThen, publishedTonight, result)
                         || labelsHaveShifted(kept.get(), result)
                         || !(derivesOtherwise(definedFor(published)) || lackExplains(resultThen, kept.get(), result)));
+    }
+
+    /**
+     * A rise within its standard error is put down to chance because a night on data like the last seldom gets worse. Few rows leave even a
+     * gross rise in doubt, so that excuse is not made once tonight's rows themselves look different. See journal/judging-soundly.md.
+     */
+    private boolean dataHasChanged(Version result, Version published, FileRef earlierRows) {
+        FileRef tonight = result.heldOut().orElseThrow().rows();
+        float then = loss(published, earlierRows);
+        double rise = loss(published, tonight) - then;
+        var subject = new Scorers.Subject(definedFor(published), published);
+        return labelsHaveShifted(earlierRows, result)
+                || (rise > then * SAMPLES_DIFFER_BY
+                        && rise
+                                > Math.hypot(
+                                        validator.errorOfLoss(subject, earlierRows),
+                                        validator.errorOfLoss(subject, tonight)));
     }
 
     /** Whether the result does about as badly on tonight's rows, once they lack what the earlier ones do. */

@@ -59,8 +59,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             if (loss.isPresent() && mayComputeAgain(current)) {
                 return Outcome.RESULT_LOST;
             }
-            Optional<String> objection =
-                    loss.or(() -> new ConstancyReview(store, validator).objection(snapshot, current));
+            Optional<String> objection = loss.or(() -> new ConstancyReview(validator).objection(snapshot, current));
             return commit(Jobs.end(
                     Transaction.on(snapshot),
                     run,

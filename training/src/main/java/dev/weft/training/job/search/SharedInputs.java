@@ -152,6 +152,11 @@ final class SharedInputs implements AutoCloseable {
         }
 
         @Override
+        public double errorOfLoss(Scorers.Subject subject, FileRef drawn) {
+            return validator.errorOfLoss(subject, drawn);
+        }
+
+        @Override
         public double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef drawn) {
             return validator.errorOfGap(one, other, drawn);
         }

@@ -22,6 +22,8 @@ import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,6 +74,35 @@ final class KeptScansTest implements Drawings {
             feed.releaseBefore(ROWS);
         }
         assertThat(all()).isEmpty();
+    }
+
+    @Test
+    void theRowsOnWhichAResultIsJudgedCostNoScanAndAreTheSameIfTheyAreDrawnAgain() {
+        start(row -> row);
+        int[] last = cluster.read(spec, 300, 1, 1);
+        try (Feed feed = gateway().open(spec, this)) {
+            feed.spool(280, 300);
+            feed.releaseBefore(301);
+        }
+
+        table.rowsRead = 0;
+        List<Integer> kept = recentRows(this);
+        assertThat(table.rowsRead).isZero();
+        assertThat(new HashSet<>(kept)).hasSameSizeAs(kept).contains(last[0], last[BATCH - 1]);
+        assertThat(kept.equals(recentRows(Drawings.NONE))).isTrue();
+    }
+
+    private List<Integer> recentRows(Drawings drawings) {
+        Store store = cluster.stores.getFirst();
+        List<Integer> values = new ArrayList<>();
+        try (var rows = new RecentRows(
+                store, new LoadedSegments(store, directory), gateway().open(spec, drawings), spec, 279, 300)) {
+            rows.visit(
+                    Integer.MAX_VALUE,
+                    part -> IntStream.range(0, part.size)
+                            .forEach(row -> part.nonZeros(row, (_, value) -> values.add((int) value))));
+        }
+        return values;
     }
 
     @Test

@@ -2,14 +2,17 @@ package dev.weft.training.job.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.language.ExtraInputs;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
+import dev.weft.training.encoding.ConstantLoss;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.Job;
@@ -18,6 +21,7 @@ import dev.weft.training.job.records.ModelChanges;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
+import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.LossHistory;
@@ -37,6 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The end of a job whose model has no holdout, so that nothing else reads its result before it is published. */
 final class JobFinisherTest {
     private static final SourceQuery QUERY = new SourceQuery("SELECT 1", "weft", "main", "test");
+
+    private static final RowCounts COUNTS = RowCounts.NONE.withConstantLoss(Optional.of(new ConstantLoss(0.7f, 0)));
 
     private ClusterNode node;
     private Store store;
@@ -61,10 +67,10 @@ final class JobFinisherTest {
                     "id",
                     Instant.EPOCH,
                     ModelDefinition.of(Map.of("label", "y"), QUERY, Optional.empty()),
-                    new Model.Inputs(manifest, 1, 2, 10, 0));
+                    new Model.Inputs(manifest, 1, 2, 10, 0, ExtraInputs.NONE, 1e6, Optional.empty()));
             node.catalog()
                     .update(snapshot -> ModelChanges.create(snapshot, model).build());
-            var request = new TrainRequest(new TrainRequest.Iterations(1), 0, 0, false, "test", "query", Instant.EPOCH);
+            var request = new TrainRequest(new TrainRequest.Iterations(2), 0, 0, false, "test", "query", Instant.EPOCH);
             var source = new FrozenQuery(QUERY, "", List.of(), List.of(), 0);
             node.catalog()
                     .update(snapshot -> Jobs.submit(snapshot, Jobs.draft(snapshot, model, request, source))
@@ -73,8 +79,7 @@ final class JobFinisherTest {
             run = new RunId(job().id(), job().attempt());
             var version = new Version(1, Instant.EPOCH, "bits", 2, 0, Optional.empty(), run.job(), manifest);
             node.catalog()
-                    .update(snapshot ->
-                            Jobs.commit(snapshot, run, -1, version, open.lease(), Optional.of(RowCounts.NONE)));
+                    .update(snapshot -> Jobs.commit(snapshot, run, -1, version, open.lease(), Optional.of(COUNTS)));
         }
     }
 
@@ -102,6 +107,25 @@ final class JobFinisherTest {
                 .get()
                 .asString()
                 .contains("Version 1 has lost every copy");
+    }
+
+    @Test
+    void aConstantIsWithheldHoweverLongItsSourceTakesToScan() {
+        var version = new Version(2, Instant.EPOCH, "other bits", 2, 0, Optional.empty(), run.job(), manifest)
+                .measured(Optional.of(0.7), Optional.empty(), Optional.empty());
+        try (OpenLease open = store.openLease("test")) {
+            node.catalog()
+                    .update(snapshot -> Jobs.commit(snapshot, run, 1, version, open.lease(), Optional.of(COUNTS)));
+        }
+        node.catalog().update(snapshot -> Jobs.askToStop(snapshot, run.job()));
+
+        new JobFinisher(node, store, Reflection.newProxy(Validator.class, (_, _, _) -> true))
+                .finish(run, Optional.empty());
+
+        assertThat(job().ending().flatMap(Job.Ending::unpublishedBecause))
+                .get()
+                .asString()
+                .contains("predicts nearly the same");
     }
 
     @Test

@@ -35,7 +35,7 @@ public final class FeedExtension implements Extension {
     public FeedExtension(ClusterNode node, Store store, Access access, Scorers scorers, Path nodeDirectory) {
         database = new SourceDatabase(store, node.catalog()::now);
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
-        validator = new ClusterValidator(node, store, scorers, database, feeds.scans());
+        validator = new ClusterValidator(node, store, scorers, database, feeds);
         predictionCheck = new PredictionCheck(feeds.scans(), store, scorers, database);
         functions = List.of(
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningStep),
