@@ -1,6 +1,6 @@
 # The two losses that are left, and why we think that no fix exists
 
-[The second reading](#the-second-reading) accepts this argument only in part.
+[The second reading](#the-second-reading) accepts this argument only in part. [The last section](#what-is-left-now) has what still stands.
 
 Any loss can be prevented by confirming nothing. So a *fix* here is a change that prevents the loss and keeps these three things, which release 19a2af73 documents:
 
@@ -194,7 +194,7 @@ Each argument gives two runs that are the same in every bit to the nodes that mu
 
 ## The sixth reading
 
-By someone who had written none of the above. **Six rows are accepted, and four have a fix in some shape. None of those fixes is built or simulated.**
+By someone who had written none of the above. **Six rows are accepted, and four have a fix in some shape. [We have since built them](#the-four-fixes).**
 
 *Serving* needs the clause that it had at the top, "also after a gateway has been paused". Without that, nodes that were cut off could refuse a gateway that had been silent, and the first row would have a fix by leases.
 With it, the premise is what users are promised. *Starting* is no such promise, but a choice: a start already waits for every gateway, and a stop costs only time.
@@ -211,3 +211,70 @@ With it, the premise is what users are promised. *Starting* is no such promise, 
 | Most gateways forget, and all witnesses that saw the change are wiped | **Accepted if no disk has a trace. Rejected if the seats were replaced in turn.** The newcomers have then witnessed later entries, but under their own tokens, so each answers *vacant*. Gateways on old disks are stopped by `Hearing`. Gateways that are all resumed answer from their past until an `Onlooker` speaks, which a running worker does twice a second. `ResumedGatewayTest` now shows that. Workers that have exchanged addresses give the same answer. The fix is that a vacant place says what it has witnessed since, and objects if the log lacks that. It must not count what a node of another cluster has seen |
 | The only gateway's later changes | **Accepted.** A witness that kept the content would be a second gateway |
 | The store's old disks return together | **Accepted.** Wherever the write is put, that disk may be among those that are taken away, and no sign tells the stand-ins from true replacements before then. More copies do not help. The read fails and names the folders, so no answer is wrong |
+
+## The four fixes
+
+**Every worker now sits, up to six, and one rule covers all sizes.** A majority of the gateways and of the seats is a quorum. A panel of one or two may lack a seat, if at most one gateway is missing too.
+That is the old rule for one seat, and for two it gives both "each commit reaches one" and five of seven. A majority of four or six seats is three or four, and two such share two.
+
+### Two workers
+
+The question was where a cold start hears both.
+
+| Option | Verdict |
+|---|---|
+| In `Hearing`, after the election | Wrong for several gateways. The new leader's first entry has a later term, which covers whatever the late witness has seen. And what an `Onlooker` has saved is up to 2.5 s old |
+| In the election, by letting the pair bind while a voter has just started | Misses a leader that kept running. C is cut off, A and B confirm a change and are put back, and C goes on with them in its old term, with no election |
+| **In `RejoinRule`, before a restarted gateway votes or acknowledges anything** | Built. If most gateways have not caught up, their bound is provisional until the nodes at both seats have answered |
+| Shrink to one binding seat when a worker dies | A start would then not wait for a worker that died long ago. But that seat's death would stop the catalog just after the other had returned, against *serving*. Not built |
+
+The only gateway has no election to guard, and its jurors save each change before it is confirmed. So there `Hearing` does wait for both, and one of two is enough afterwards.
+
+Two things would have become worse. With a gateway and a worker down, a second gateway could no longer have restarted, since only both seats know all commits. So a pair has a *core* too, as a single seat has: what is confirmed without the core has reached both, and either can tell.
+And a paused worker now keeps its seat, so beside an absent gateway each read would have waited half a second for its silence. A read now takes a witness that was silent last time for silent until it answers. Elections still wait.
+
+### Four workers or more
+
+Two quorums that each miss *f* of *n* seats share *n* - 2*f*, and outlast one forgetful witness fewer than that.
+
+| Workers | Rule | Stops at so many lost at once | Outlasts so many that forget | Verdict |
+|--:|---|--:|--:|---|
+| 4 | Two of three, and a spare | 2 seated | 0 | Before |
+| 4 | **Three of four** | 2 | 1 | Built |
+| 5 | **Three of five** | 3 | 0 | Kept |
+| 5 | Four of five, or three of four and a spare | 2 | 2, or 1 | Eight nodes in three racks [would not outlast a rack](#larger-quorums) |
+| 6 or more | **Four of six** | 3 | 1 | Built |
+| 6 or more | All seats but one | 2 | 2 or more | Would stop at a second death among hundreds |
+
+So no fewer losses stop the catalog than before, though they are now half of the seats. A panel of four or six shrinks once a worker has died and there is no spare, since deaths in turn must not stop it. It is then odd, and covers what an odd one does.
+Where a rack would hold half of an even panel, there is a seat fewer. A rack with most of the gateways takes up to twice its share, so two racks get four and two.
+
+### Vacant seats
+
+A node that is called for a seat that it does not remember now answers with the latest entry that it has seen under its own token, and the latest as an `Onlooker`. The second matters where a spare took the seat, and the newcomer never sat. It objects if the log lacks either, and otherwise counts as before.
+It settles no fork, since it does not know what the seat had seen. The caller ignores what a node of another cluster has seen.
+
+### The simulation
+
+Four kinds of schedule are new, and each has a control that fails: a cold start that hears no pair, a pair that ends with a worker, vacant seats that tell nothing, and an odd panel beside a forgetful witness (45 of 1,000 schedules).
+The first three kinds lost nothing from the start. **The fourth, in which seats are wiped in turn, forked in 4 of 12,000,** and showed two things.
+
+- We had let the next worker be wiped once the last newcomer had seen *anything*. In three schedules that was an entry of a resumed leader's false branch, or an older one, so no disk had a trace of the change. Reading them, we found a real hole beside it: a vacant seat told only the later of its two entries, and a false one could hide the confirmed one. It now tells both.
+- In the fourth, all three seats were vacant at once, since the keeper was slow. All gateways then commit with no witness, as they must in order to admit the newcomers. That is a time with fewer than three witnesses, and ends when the keeper has seated them. Until then only the `Onlooker` guards a change, half a second later.
+
+That kind now wipes a worker only once the last has joined and no seat is vacant.
+
+## What is left now
+
+The premises are *serving*, *one gateway* and *replacing*, with what the accepted price leaves of the first. Workers may die in turn until two are left, five workers or more outlast any two at once, and a rack may be lost.
+*Starting* is dropped. In each row, two runs are the same to the nodes that must answer. Nobody else has yet read the rows that are new.
+
+| Shape and fault | Why there is no fix |
+|---|---|
+| The rows that [the sixth reading](#the-sixth-reading) accepts | As there. That includes most gateways on old disks beside at most one worker, and one resume among one or three gateways beside two |
+| Five gateways, two workers, three resumes | Any gateway and any worker may fail. Two sets that lack such pairs share just three gateways |
+| Two workers, of which one is put back or wiped with most gateways | The change must be confirmed without the other, so no node has a trace of it |
+| Three or five workers are up, and a witness forgets with the gateways | Three must serve without any one, and five without any two. Two such sides share one worker. Workers that died earlier do not count, so this is also a larger cluster's case at such a time |
+| Four workers, and two forget | Two sides that each lack one share two |
+| Three racks, and all the witnesses in one forget with the gateways | Two sides that each lack a rack share one. Four workers in three racks are such a case, since some rack has just one |
+| Six workers or more, and two witnesses forget | Among six, two sides that each lack two share two. Among more, each further seat would outlast one more. **That is a choice and no proof:** every panel has a size, each seat syncs every commit, and some number of forgetful witnesses defeats any. We chose the number that a machine's snapshot, or that of one rack among six or more, can take back |

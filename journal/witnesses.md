@@ -1,6 +1,6 @@
 # Witnesses: workers vote beside the gateways
 
-The first sections describe the design as it was first built. [The last](#a-panel-that-always-binds) says what changed when the panel came to bind always.
+The first sections describe the design as it was first built. [The last](#a-panel-that-always-binds) says what changed when the panel came to bind always. Panels of two, four and six [came later](losses-without-a-fix.md#the-four-fixes).
 
 ## The problem
 

@@ -5,8 +5,8 @@
 - **State:** open
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
-- **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit` and `allGatewaysThatAreResumedHearThoseWhoTookTheirWitnessesPlaces`
-- **Known issue:** With fewer than three workers, or if they too were resumed or replaced, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed. Boot a restored machine afresh.
+- **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit`
+- **Known issue:** With fewer than three workers, or if witnesses go back too, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed. Boot a restored machine afresh.
 
 **How it showed.** A and B confirm a change while C is cut off. A dies, B is back at its snapshot, and B and C answer without the change. The test gives B's forgotten answers in its place, since it cannot copy a process.
 
@@ -15,10 +15,10 @@
 **Fix.** [Witnesses mend it](gateway-resumed-from-memory-undid-commits.md) where there are three workers. None is possible among the gateways, given that any two sound ones must serve, also after a pause. In a second run B was merely paused from the snapshot on, and A died with nothing confirmed. B and C are the same in every bit in both runs, and in the second they must serve, since they are a sound majority.
 A jump of the clock does not tell the runs apart, as a pause makes one too. Only a sign from the hypervisor could, and not every one gives it.
 
-With one or two workers, a witness that answers prevents the loss, and five gateways with one outlast one resume. The only gateway has the only copy, so its later changes go with it, but [three workers](only-gateway-answered-from-its-past-beside-three-workers.md) keep it from answering without them.
-[Otherwise no fix keeps the cluster serving after ordinary failures](../losses-without-a-fix.md#what-is-left).
+With one or two workers, a witness that answers prevents the loss, and five gateways outlast one resume for each worker. The only gateway has the only copy, so its later changes go with it, but [three workers](only-gateway-answered-from-its-past-beside-three-workers.md) keep it from answering without them.
+[Otherwise no fix keeps the cluster serving after ordinary failures](../losses-without-a-fix.md#what-is-left-now).
 
-Three cases [have a fix that is not built](../losses-without-a-fix.md#the-sixth-reading): all gateways are resumed after their witnesses were replaced in turn, two of five beside two workers, and a witness with them among four workers or more.
+Three more cases [are mended](few-or-replaced-witnesses-let-gateways-forget.md): all gateways are resumed after their witnesses were replaced in turn, two of five beside two workers, and one of four or six witnesses with them.
 
 **What was tried.** [Quorums of four witnesses of five](../losses-without-a-fix.md#larger-quorums), against witnesses that are resumed with a gateway. They let one rack stop the catalog.
 

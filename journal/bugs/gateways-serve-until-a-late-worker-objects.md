@@ -5,12 +5,12 @@
 - **State:** open
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
-- **Test:** `CatalogRecoveryTest.theOnlyGatewayOnAnOldDiskWaitsForTheOneWorkerThatKnowsBetter`
+- **Test:** `CatalogRecoveryTest.theOnlyGatewayThatIsPutBackWithOneOfThreeJurorsWaitsForTheOneThatKnowsBetter`
 
-**How it showed.** One of two workers is down while a change is made. The only gateway is put back, and starts beside that worker alone. It serves until the other returns.
+**How it showed.** One of three workers is down while a change is made. The only gateway and a second worker are put back, and start beside the first. They serve until the third returns. The only worker of a cluster is enough for the same, if it is down for the change.
 
-**Cause.** Gateways wait for [half of their workers](gateways-served-before-their-workers-came.md). After a loss of power, no worker has the last 2.5 s.
+**Cause.** No node that answers has a trace of the change, and those that answer must serve when nobody has forgotten anything.
 
-**What was tried.** To wait for every worker would let one dead worker keep a cluster from starting. [A second reader](../losses-without-a-fix.md#the-fifth-reading) accepts that for two workers. With three or more [it is fixed](most-gateways-served-from-their-past.md). [What is left](../losses-without-a-fix.md#what-is-left) says what a fix for two would give up, and [its reader](../losses-without-a-fix.md#the-sixth-reading) finds that price worth paying.
+**What was tried.** It is fixed for sound witnesses, [if they are three or more](most-gateways-served-from-their-past.md) [or two](few-or-replaced-witnesses-let-gateways-forget.md), and for one of four or six that is put back too. [The rest has no fix](../losses-without-a-fix.md#what-is-left-now) that keeps the cluster serving after ordinary failures.
 
 **Until it is fixed.** Start the workers before any gateways whose disks were put back.

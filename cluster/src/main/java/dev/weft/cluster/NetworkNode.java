@@ -95,9 +95,13 @@ final class NetworkNode implements ClusterNode {
                 RemoteCatalog remote =
                         new RemoteCatalog(rpc, this::gateways, bootId.hashCode(), listenerThread("catalog-listeners"));
                 catalog = remote;
-                new WitnessSeat(directory.resolve("witnessed"), () -> identity.clusterId() + "/" + identity.nodeId())
-                        .serve(rpc);
                 Onlooker onlooker = startOnlooker(directory.resolve("seen.json"), self, remote);
+                new WitnessSeat(
+                                directory.resolve("witnessed"),
+                                identity::clusterId,
+                                identity.nodeId(),
+                                onlooker::lastSeen)
+                        .serve(rpc);
                 joiner.join(remote, onlooker::testify);
                 workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
                 liveness = workerLiveness.get();

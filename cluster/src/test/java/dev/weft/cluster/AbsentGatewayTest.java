@@ -49,7 +49,7 @@ final class AbsentGatewayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {1, 2, 3})
     void twoGatewaysWithSoundDisksServeWhileTheThirdIsDown(int workers) {
         start(workers);
         cluster.stop(2);
@@ -64,6 +64,20 @@ final class AbsentGatewayTest {
         cluster.start(2);
         assertThat(cluster.get(2, "key")).contains("newer");
         assertThat(Lineage.startOf(cluster.catalog(2).latest().revision())).isZero();
+    }
+
+    @Test
+    void twoGatewaysRestartInTurnBesideOneOfTwoWorkers() {
+        start(2);
+        cluster.stop(2, 4);
+        cluster.put(0, "key", "new");
+        awaitPanel(panel -> !panel.get("core").isEmpty(), 0, 1);
+        for (int restarted : List.of(1, 0)) {
+            cluster.stop(restarted);
+            cluster.start(restarted);
+            assertThat(cluster.get(restarted, "key")).contains("new");
+        }
+        assertThat(cluster.panelAt(0).get("seats")).hasSize(2);
     }
 
     /** The restarted gateway cannot know that its disk is not an old copy, which lacks a commit that only the dead one has. */
@@ -145,7 +159,7 @@ final class AbsentGatewayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {1, 2, 3})
     void theLeaderAndAWitnessFailTogetherAndTheOtherWorkersAfterThem(int workers) {
         start(workers);
         int leader = cluster.awaitLeaderAmong(0, 1, 2);
@@ -155,8 +169,8 @@ final class AbsentGatewayTest {
             String id = cluster.node(worker).self().id();
             cluster.stop(worker);
             cluster.put(survivor, "key", id);
-            if (workers == 3 && worker == 3) {
-                // Three seats bind until a drain leaves fewer workers.
+            if (worker < 2 + workers) {
+                // Two or three seats stay until a drain leaves fewer workers.
                 cluster.catalog(survivor)
                         .update(snapshot ->
                                 Transaction.on(snapshot).delete(Member.key(id)).build());

@@ -13,6 +13,7 @@ import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Removals;
+import dev.weft.cluster.raft.jury.Jury;
 import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -455,7 +456,7 @@ final class CatalogRecoveryTest {
 
     @Test
     void aWorkerThatComesLateStillShowsUpAnOldDisk() throws IOException {
-        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
+        putTheGatewayAndAJurorBack();
         cluster.start(0);
         cluster.count(0, 30);
         cluster.launch(1);
@@ -469,9 +470,46 @@ final class CatalogRecoveryTest {
     }
 
     @Test
-    @KnownBug(value = "gateways-serve-until-a-late-worker-objects", failsWith = "a gateway that answers from its past")
     void theOnlyGatewayOnAnOldDiskWaitsForTheOneWorkerThatKnowsBetter() throws IOException {
-        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
+        startWithAJuryOf(2);
+        // The second worker is heard at the start, but saves nothing that it is shown then.
+        cluster.stop(2, 0);
+        cluster.backUp(0);
+        cluster.backUp(2);
+        cluster.start(0, 2);
+        cluster.stop(2);
+        cluster.restore(2);
+        cluster.put(0, "key", "forgotten");
+        cluster.stop(1, 0);
+        cluster.restore(0);
+        cluster.launch(2);
+        assertThatTheGatewayWaitsForTheFirstWorker();
+
+        cluster.launch(1);
+        await("the doubt", () -> CatalogFiles.of(cluster, 0).logHolds("cluster/doubt"));
+        assertThat(cluster.nodeIfStarted(0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"an empty worker takes its place", "the operator recovers"})
+    void theOnlyGatewayWaitsForTheSecondOfTwoWorkersUntil(String cure) throws IOException {
+        startWithAJuryOf(2);
+        cluster.stop(0, 1);
+        assertThatTheGatewayWaitsForTheFirstWorker();
+
+        if (cure.equals("the operator recovers")) {
+            cluster.recover();
+        } else {
+            cluster.wipe(1);
+            cluster.start(1);
+        }
+        assertThat(cluster.get(0, "key")).contains("first");
+    }
+
+    @Test
+    @KnownBug(value = "gateways-serve-until-a-late-worker-objects", failsWith = "a gateway that answers from its past")
+    void theOnlyGatewayThatIsPutBackWithOneOfThreeJurorsWaitsForTheOneThatKnowsBetter() throws IOException {
+        putTheGatewayAndAJurorBack();
         assertThatTheGatewayWaitsForTheFirstWorker();
     }
 
@@ -509,11 +547,28 @@ final class CatalogRecoveryTest {
         assertThat(cluster.get(0, "key")).contains("first");
     }
 
-    private void putTheGatewayBackBesideAWorkerThatKnowsNoBetter() throws IOException {
-        start(1, 2);
-        cluster.stop(2);
+    private void startWithAJuryOf(int workers) {
+        start(1, workers);
+        await(
+                "the jury",
+                () -> cluster.catalog(0)
+                        .latest()
+                        .get(Jury.KEY, Jury.class)
+                        .filter(jury -> jury.seats().size() == workers
+                                && jury.outgoing().isEmpty())
+                        .isPresent());
+    }
+
+    /** Only the first worker still knows better, and it is down. */
+    private void putTheGatewayAndAJurorBack() throws IOException {
+        startWithAJuryOf(3);
+        cluster.stop(2, 3);
+        cluster.backUp(3);
+        cluster.launch(3);
         putTheGatewayBackWhileTheFirstWorkerIsDown();
-        cluster.launch(2);
+        cluster.stop(3);
+        cluster.restore(3);
+        cluster.launch(2, 3);
     }
 
     private void putTheGatewayBackWhileTheFirstWorkerIsDown() throws IOException {
@@ -539,7 +594,7 @@ final class CatalogRecoveryTest {
 
     @Test
     void aWorkerThatComesAfterAnotherRestartStillShowsUpAnOldDisk() throws IOException {
-        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
+        putTheGatewayAndAJurorBack();
         cluster.start(0);
         cluster.count(0, 30);
         cluster.stop(0);
@@ -563,7 +618,7 @@ final class CatalogRecoveryTest {
     /** The test itself leaves the marks of so many leaders, since their elections would take minutes. */
     @Test
     void aWorkerThatWasAwayForHundredsOfLeadersStillShowsUpAnOldDisk() throws IOException {
-        putTheGatewayBackBesideAWorkerThatKnowsNoBetter();
+        putTheGatewayAndAJurorBack();
         cluster.start(0);
         cluster.count(0, 30);
         leaveMarksAndRestartTheGateway();
@@ -722,26 +777,26 @@ final class CatalogRecoveryTest {
         cluster.put(3, "key", "later");
     }
 
-    /** The witness comes late, and has gone again when another gateway takes the lead. */
+    /** A worker that the old disks do not name comes late, and has gone again when another gateway takes the lead. */
     @Test
     void aDoubtBindsLaterLeadersAndIsOverruledByTheGatewaysThatRun() throws IOException {
-        start(3, 2);
+        start(3, 1);
+        cluster.stop(3, 0, 1, 2);
+        for (int node = 0; node < 4; node++) {
+            cluster.backUp(node);
+        }
+        cluster.start(0, 1, 2, 3, 4);
+        cluster.put(0, "key", "forgotten");
+        cluster.stop(4);
+        cluster.start(4);
         cluster.stop(4, 3, 0, 1, 2);
-        for (int gateway = 0; gateway < 3; gateway++) {
-            cluster.backUp(gateway);
+        for (int node = 0; node < 4; node++) {
+            cluster.restore(node);
         }
         cluster.start(0, 1, 2, 3);
-        cluster.put(0, "key", "forgotten");
-        cluster.stop(3);
-        cluster.start(3);
-        cluster.stop(3, 0, 1, 2);
-        for (int gateway = 0; gateway < 3; gateway++) {
-            cluster.restore(gateway);
-        }
-        cluster.start(0, 1, 2, 4);
         cluster.count(0, 10);
 
-        cluster.launch(3);
+        cluster.launch(4);
         await(
                 "every gateway to know of the doubt",
                 () -> IntStream.range(0, 3)
@@ -750,13 +805,13 @@ final class CatalogRecoveryTest {
                                 .get("cluster/doubt")
                                 .isPresent()));
         int leader = cluster.awaitLeaderAmong(0, 1, 2);
-        cluster.stop(3, leader);
+        cluster.stop(4, leader);
         int next = cluster.awaitLeaderAmong((leader + 1) % 3, (leader + 2) % 3);
         assertThatThrownBy(cluster.catalog(next)::snapshot).isInstanceOf(CatalogUnavailable.class);
 
         cluster.recover();
-        cluster.start(3, leader);
-        assertThat(cluster.get(3, "key")).contains("first");
+        cluster.start(4, leader);
+        assertThat(cluster.get(4, "key")).contains("first");
     }
 
     /** One of them is behind, and the recovery waits for the last, which may be the only one with the newest log. */

@@ -193,18 +193,19 @@ final class RunningClusterTest {
         cluster.start(6);
     }
 
-    /** Two workers make no jury, so this catalog answers without them. */
+    /** Two of three gateways answer without their only worker. */
     @Test
     void aNodeIsRemovedOnlyOnceAMajorityOfTheNodesAnswers(@TempDir Path elsewhere) {
-        try (var small = new TestCluster(elsewhere, 1, 2)) {
+        try (var small = new TestCluster(elsewhere, 3, 1)) {
             Membership gateway = small.node(0).membership();
-            String silent = small.node(2).self().id();
-            small.stop(1, 2);
+            String silent = small.node(3).self().id();
+            small.stop(2, 3);
+            small.put(0, "key", "value");
             assertThatThrownBy(() -> gateway.remove(silent)).isInstanceOf(NoMajority.class);
 
-            small.start(1);
+            small.start(2);
             gateway.remove(silent);
-            assertThat(gateway.members()).hasSize(2);
+            assertThat(gateway.members()).hasSize(3);
         }
     }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the witnesses prevent even while all gateways are up, and how each stop that they cause ends. */
@@ -87,7 +88,7 @@ final class WitnessedGatewayTest {
 
     @Test
     void aColdStartWaitsForMostSeatsAndForNoOtherWorker() {
-        start(3, 7, 5);
+        start(3, 7, 6);
         cluster.put(0, "key", "new");
         int[] seated = IntStream.range(3, 10)
                 .filter(worker -> Seats.isSeated(
@@ -95,30 +96,41 @@ final class WitnessedGatewayTest {
                 .toArray();
         cluster.stop(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
 
-        cluster.launch(0, 1, 2, seated[0], seated[1]);
+        cluster.launch(0, 1, 2, seated[0], seated[1], seated[2]);
         awaitReason("which witness the commits, are absent");
-        cluster.start(seated[2]);
+        cluster.start(seated[3]);
         assertThat(cluster.get(0, "key")).contains("new");
     }
 
     /** The change is confirmed without one worker, and the old gateways start without another. */
     @ParameterizedTest
-    @ValueSource(strings = {"the newer disks return", "the operator recovers"})
-    void allGatewaysOnOldDisksBesideADeadWorkerStopUntil(String cure) throws IOException {
-        start(3, 3, 3);
-        cluster.stop(0, 1, 2, 5);
+    @CsvSource({
+        "the newer disks return, 3",
+        "the operator recovers, 3",
+        "the newer disks return, 2",
+        "the operator recovers, 2"
+    })
+    void allGatewaysOnOldDisksBesideADeadWorkerStopUntil(String cure, int workers) throws IOException {
+        start(3, workers, workers);
+        int last = 2 + workers;
+        cluster.stop(last);
         for (int gateway = 0; gateway < 3; gateway++) {
+            cluster.stop(gateway);
             cluster.backUp(gateway);
+            cluster.start(gateway);
         }
-        cluster.start(0, 1, 2);
         cluster.put(0, "key", "new");
-        cluster.stop(0, 1, 2, 3, 4);
+        cluster.stop(IntStream.range(0, last).toArray());
         for (int gateway = 0; gateway < 3; gateway++) {
             TestCluster.copy(cluster.directory(gateway), root.resolve("newer-" + gateway));
             cluster.restore(gateway);
         }
 
-        cluster.launch(0, 1, 2, 4, 5);
+        cluster.launch(IntStream.rangeClosed(0, last).filter(node -> node != 3).toArray());
+        if (workers == 2) {
+            awaitReason("the workers at %s are absent".formatted(cluster.address(3)));
+            cluster.launch(3);
+        }
         awaitReason("have witnessed a change that these gateways lack");
         if (cure.equals("the operator recovers")) {
             cluster.recover();
@@ -132,6 +144,28 @@ final class WitnessedGatewayTest {
             cluster.start(0, 1, 2);
             assertThat(cluster.get(0, "key")).contains("new");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"it returns", "an empty worker takes its place", "the operator recovers"})
+    void aColdStartWaitsForTheSecondOfTwoWorkersUntil(String cure) throws IOException {
+        start(3, 2, 2);
+        cluster.stop(4);
+        cluster.put(0, "key", "new");
+        cluster.stop(0, 1, 2);
+        cluster.launch(0, 1, 2);
+        awaitReason("the workers at %s are absent, and only both".formatted(cluster.address(4)));
+
+        if (cure.equals("an empty worker takes its place")) {
+            cluster.wipe(4);
+        }
+        if (cure.equals("the operator recovers")) {
+            cluster.recover();
+        } else {
+            cluster.start(4);
+        }
+        assertThat(cluster.get(0, "key")).contains("new");
+        cluster.put(0, "key", "newer");
     }
 
     @Test
@@ -150,6 +184,18 @@ final class WitnessedGatewayTest {
     @Test
     void fiveGatewaysAndAWorkerGoOnWithAnyFourAndNoFewer() {
         start(5, 1, 1);
+        cluster.stop(4, 5);
+        cluster.put(0, "key", "new");
+        cluster.stop(3);
+        assertThatThrownBy(cluster.catalog(0)::snapshot).isInstanceOf(CatalogUnavailable.class);
+        cluster.start(5);
+        assertThat(cluster.get(0, "key")).contains("new");
+        cluster.put(0, "key", "newer");
+    }
+
+    @Test
+    void fiveGatewaysAndTwoWorkersGoOnWithFiveAndNoFewer() {
+        start(5, 2, 2);
         cluster.stop(4, 5);
         cluster.put(0, "key", "new");
         cluster.stop(3);

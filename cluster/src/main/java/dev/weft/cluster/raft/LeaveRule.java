@@ -3,7 +3,6 @@ package dev.weft.cluster.raft;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.raft.jury.Jury;
-import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.rpc.Address;
@@ -34,9 +33,9 @@ record LeaveRule(Quorum quorum, Jury jury) {
         var words = Maps.asMap(quorum.seats(), seat -> staying.contains(seat.address()) ? Word.AGREES : Word.SILENT);
         return counts && !quorum.isMet(gateways, words)
                 ? Optional.of(
-                        quorum.panels().stream().anyMatch(Panel::binds)
-                                ? "another witness to be back"
-                                : "another gateway or witness to be back")
+                        quorum.isMet(voters, words)
+                                ? "another gateway or witness to be back"
+                                : "another witness to be back")
                 : Optional.empty();
     }
 }

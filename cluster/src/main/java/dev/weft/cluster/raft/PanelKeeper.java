@@ -111,8 +111,7 @@ public final class PanelKeeper {
         Panel current = quorum.panels().getFirst();
         Set<String> seated = current.seats().stream().map(Seat::id).collect(toUnmodifiableSet());
         long now = System.nanoTime() / 1_000_000;
-        int seatsMin = current.seatsMinAmong(Member.allIn(catalog.latest()), quorum.voters());
-        List<Member> chosen = choose(member -> seated.contains(member.id()), seatsMin, now);
+        List<Member> chosen = choose(member -> seated.contains(member.id()), now);
         if (checkDue.passed() || !enrolled.keySet().equals(Set.copyOf(chosen))) {
             checkDue = Deadline.after(RETRY_PAUSE);
             enrolled = replica.witnesses().enrol(chosen);
@@ -132,7 +131,8 @@ public final class PanelKeeper {
                         one.getKey().address(),
                         one.getValue().token()))
                 .collect(toUnmodifiableSet());
-        Panel wanted = Panel.of(term, current.fillUp(seats, seatsMin), quorum.voters(), present);
+        Set<Seat> filled = current.fillUp(seats, Member.allIn(catalog.latest()), quorum.voters());
+        Panel wanted = Panel.of(term, filled, quorum.voters(), present);
         if (!wanted.isSameAs(current) && quorum.voters().isMajority(present)) {
             // A panel counts once it is in the log, and one that can never commit would keep a restart from the
             // witnesses.
@@ -148,7 +148,7 @@ public final class PanelKeeper {
     }
 
     /** Every commit waits for the panel, so workers that are sick or about to stop sit only where it would otherwise shrink. */
-    private List<Member> choose(Predicate<Member> isSeated, int seatsMin, long now) {
+    private List<Member> choose(Predicate<Member> isSeated, long now) {
         Snapshot latest = catalog.latest();
         List<Member> answering = alive.get().stream()
                 .filter(member -> !unwell.isBanned(member.id(), now))
@@ -156,8 +156,8 @@ public final class PanelKeeper {
         List<Member> fit = answering.stream()
                 .filter(one -> one.gateway() || (isWell.test(one) && !Absence.isAnnounced(latest, one.id())))
                 .toList();
-        List<Member> ofAll = Panel.choose(answering, isSeated, seatsMin);
-        List<Member> ofFit = Panel.choose(fit, isSeated, seatsMin);
+        List<Member> ofAll = Panel.choose(answering, isSeated);
+        List<Member> ofFit = Panel.choose(fit, isSeated);
         return ofFit.size() < ofAll.size() ? ofAll : ofFit;
     }
 

@@ -127,7 +127,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         : Optional.empty(),
                 rpc,
                 incarnations,
-                new PanelCaller(workers, whereabouts, incarnations, threads),
+                new PanelCaller(workers, clusterId, whereabouts, incarnations, threads),
                 publisher::offer);
         this.clocks = new GatewayClocks(self, InstantSource.system(), Clock.SYSTEM);
         this.leadership = new Leadership(supervisor, publisher::latest, clocks);

@@ -9,7 +9,8 @@ import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Poll;
 import dev.weft.cluster.raft.panel.Quorum;
-import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.replica.Loyalty;
 import dev.weft.cluster.raft.replica.Replica;
 import dev.weft.cluster.rpc.Address;
@@ -26,6 +27,9 @@ import java.util.function.BooleanSupplier;
  */
 final class ReadIndex {
     private final CallLimit limit = new CallLimit();
+
+    /** A dead worker keeps its seat in a small panel, and must not hold up every read. */
+    private final Set<Seat> silent = ConcurrentHashMap.newKeySet();
 
     /** @param hearing the most that any gateway of the confirming majority needs */
     record Lead(LogPosition readIndex, Hearing.Need hearing) {}
@@ -55,18 +59,20 @@ final class ReadIndex {
             Quorum quorum = replica.quorum(term);
             Executor threads = replica.witnesses().threads();
 
-            Poll poll = new Poll(quorum, replica.address(), this::isUpheldBy, threads);
+            Poll poll = new Poll(quorum, replica.address(), this::wordOf, threads);
             BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
             for (Address other : quorum.voters().all()) {
                 if (!other.equals(replica.address())) {
                     threads.execute(() -> ask(other, poll));
                 }
             }
-            poll.askWitnesses();
+            poll.askWitnesses(silent);
             if (!poll.await(Deadline.after(Leadership.TIMEOUT))) {
-                poll.silentWitnesses().ifPresent(silent -> replica.holdUp().bySilenceOf(silent, poll.absentGateways()));
+                poll.silentWitnesses().ifPresent(some -> replica.holdUp().bySilenceOf(some, poll.absentGateways()));
                 throw replica.failure("No majority confirms that this gateway leads");
             }
+            silent.retainAll(quorum.seats());
+            silent.addAll(poll.saying(Word.SILENT));
             if (!answersCount.getAsBoolean() || !replica.leadsIn(term)) {
                 throw new ClusterException("No majority confirms that this gateway leads");
             }
@@ -101,11 +107,12 @@ final class ReadIndex {
             }
         }
 
-        private boolean isUpheldBy(Seat seat) {
-            Witnessed witnessed = replica.witnesses().look(seat);
-            replica.heardAsLeader(term, witnessed);
-            index.accumulateAndGet(witnessed.vouchesUpTo(term, replica.log()), Math::max);
-            return witnessed.upholds(term, replica.log());
+        private Word wordOf(Seat seat) {
+            Answer answer = replica.witnesses().promise(seat, 0);
+            silent.remove(seat);
+            replica.heardAsLeader(term, answer);
+            index.accumulateAndGet(answer.witnessed().vouchesUpTo(term, replica.log()), Math::max);
+            return answer.wordOn(replica.log(), witnessed -> witnessed.upholds(term, replica.log()));
         }
     }
 }

@@ -36,6 +36,13 @@ final class LeaveRuleTest {
         "123,   '',    12, 3,    another gateway",
         "1,     abcde, abc, 1de, another witness",
         "123,   a,     a, 12,    ''",
+        "123,   ab,    1a, 23b,  ''",
+        "123,   ab,    a, 123,   another witness",
+        "12345, ab,    12, 345ab, ''",
+        "12345, ab,    a, 123b,  another gateway or witness",
+        "123,   abcd,  a, 123bc, another witness",
+        "1,     ab,    a, 1b,    ''",
+        "1,     ab,    a, 1,     another witness",
         "1,     abcde, a, 1bcd,  ''",
         "1,     abcde, a, 1bcf,  another witness",
         "1,     abcde, 1, abcde, ''"

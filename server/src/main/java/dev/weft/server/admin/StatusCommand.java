@@ -29,7 +29,6 @@ public final class StatusCommand implements Callable<Integer> {
             List.of("address", "machine", "rack", "role", "state", "cores", "memory", "stored", "free");
 
     private static final int MACHINES_IN_A_LARGE_CLUSTER = 16;
-    private static final int WITNESSES_THAT_BIND = 3;
 
     /** The state of all files together. */
     private record Copies(long missing, long lostFiles, Set<String> waits) {
@@ -126,18 +125,23 @@ public final class StatusCommand implements Callable<Integer> {
         return up == rows.size() && copies.missing() == 0 && troubles.isEmpty();
     }
 
-    /** Says so where the catalog rests on what docs/guarantees.md assumes of a cluster with few workers. */
+    /** Says so where the catalog rests on more of what docs/guarantees.md assumes than it does in a large cluster. */
     static Optional<String> witnessNote(long gateways, int witnesses) {
-        if (witnesses >= WITNESSES_THAT_BIND) {
-            return Optional.empty();
-        }
-        String risk = gateways == 1
-                ? "a gateway that is put back to an old disk, or resumed from a snapshot,"
-                : gateways >= 5 && witnesses > 0
-                        ? "gateways that are put back to old disks, or resumed from snapshots, several at once"
-                        : "gateways that are put back to old disks together, or one that is resumed from a snapshot,";
-        return Optional.of("Note: fewer than three workers witness the catalog, so %s can lose changes unnoticed."
-                .formatted(risk));
+        String resumed = gateways < 5 || witnesses == 0
+                ? "one gateway that is resumed from a snapshot"
+                : (witnesses == 1 ? "two" : "three") + " gateways that are resumed from snapshots";
+        return Optional.ofNullable(
+                switch (witnesses) {
+                    case 0, 1 ->
+                        "Note: fewer than three workers witness the catalog, so most gateways on old disks, or %s, can lose changes unnoticed."
+                                .formatted(resumed);
+                    case 2 ->
+                        "Note: fewer than three workers witness the catalog, so %s can lose changes unnoticed. After most gateways have stopped, a start waits for both witnesses, or for an empty worker at a dead one's address."
+                                .formatted(resumed);
+                    case 3, 5 ->
+                        "Note: an odd number of workers witness the catalog, so one that is put back or resumed together with gateways can lose changes unnoticed.";
+                    default -> null;
+                });
     }
 
     /** @param racks the rack of each machine that stores files */

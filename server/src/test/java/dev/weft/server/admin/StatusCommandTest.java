@@ -7,11 +7,18 @@ import org.junit.jupiter.api.Test;
 
 final class StatusCommandTest {
     @Test
-    void saysWhatFewerThanThreeWitnessesLeaveOpen() {
-        assertThat(StatusCommand.witnessNote(3, 3)).isEmpty();
-        assertThat(StatusCommand.witnessNote(1, 0).orElseThrow()).contains("a gateway that is put back");
-        assertThat(StatusCommand.witnessNote(3, 1).orElseThrow()).contains("one that is resumed");
-        assertThat(StatusCommand.witnessNote(5, 1).orElseThrow()).contains("several at once");
+    void saysWhatItsWitnessesLeaveOpen() {
+        assertThat(StatusCommand.witnessNote(3, 4)).isEmpty();
+        assertThat(StatusCommand.witnessNote(3, 6)).isEmpty();
+        assertThat(StatusCommand.witnessNote(3, 3).orElseThrow()).contains("together with gateways");
+        assertThat(StatusCommand.witnessNote(1, 0).orElseThrow())
+                .contains("on old disks", "one gateway that is resumed");
+        assertThat(StatusCommand.witnessNote(5, 1).orElseThrow())
+                .contains("on old disks", "two gateways that are resumed");
+        assertThat(StatusCommand.witnessNote(5, 2).orElseThrow()).contains("three gateways that are resumed");
+        assertThat(StatusCommand.witnessNote(3, 2).orElseThrow())
+                .contains("one gateway that is resumed", "waits for both witnesses")
+                .doesNotContain("on old disks");
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** The workers that a new leader hears before it answers, since only they can tell that most gateways are on old disks. */
 public final class Hearing {
@@ -18,19 +20,22 @@ public final class Hearing {
         NONE,
         /** See {@code VoterGate.isUnvouched}. */
         BRIEF,
-        /** After a {@code ColdStart} for which no binding panel vouches, half of the workers must speak. That includes one of any majority. */
+        /** After a {@code ColdStart} for which no binding panel vouches, half of the workers must speak. That includes one of any majority. So must both of a {@link Jury} of two. */
         FULL
     }
 
     private final Map<String, Member> unheard = new HashMap<>();
     private final Deadline patienceEnds;
     private final boolean needsHalf;
+    private final Set<Jury.Juror> pair;
     private int heard;
 
     public Hearing(Snapshot inherited, Need need) {
         patienceEnds = Deadline.after(need == Need.NONE ? Duration.ZERO : PATIENCE);
-        // A jury is heard for every answer, and a recovery has just given up all that the workers have seen.
-        needsHalf = need == Need.FULL && Jury.in(inherited).equals(Jury.NONE) && Timeline.hasMarkInLineage(inherited);
+        // A larger jury is heard for every answer, and a recovery has just given up all that the workers have seen.
+        Jury jury = Jury.in(inherited);
+        needsHalf = need == Need.FULL && jury.equals(Jury.NONE) && Timeline.hasMarkInLineage(inherited);
+        pair = need == Need.FULL && jury.isPair() ? jury.seats() : Set.of();
         Member.allIn(inherited).stream()
                 .filter(member -> !member.gateway())
                 .forEach(worker -> unheard.put(worker.id(), worker));
@@ -60,6 +65,11 @@ public final class Hearing {
         List<Member> silent = needsHalf && unheard.size() > heard
                 ? unheard.values().stream().filter(worker -> !worker.drains()).toList()
                 : List.of();
-        return silent.size() > heard ? silent : List.of();
+        return silent.size() > heard
+                ? silent
+                : pair.stream()
+                        .map(juror -> unheard.get(juror.id()))
+                        .filter(Objects::nonNull)
+                        .toList();
     }
 }

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * The workers whom the only gateway hears before it answers, so that it cannot answer from a past to which it was resumed or
- * put back. They are five, so that any two may fail, or three where there are fewer workers. See
- * journal/losses-without-a-fix.md.
+ * put back. They are as many as a {@link Panel} would have, but deaths do not take them below five, or below three among fewer
+ * workers. Of two jurors one is enough, and the {@link Hearing} after a start waits for both. See journal/losses-without-a-fix.md.
  *
  * @param outgoing the seats before a change, which count too until they have heard of it
  */
@@ -27,7 +27,8 @@ public record Jury(Set<Juror> seats, Set<Juror> outgoing) {
     public static final Jury NONE = new Jury(Set.of(), Set.of());
 
     private static final int SEATS = 5;
-    private static final int SEATS_MIN = 3;
+    private static final int FEW_SEATS = 3;
+    private static final int PAIR = 2;
 
     public record Juror(String id, Address address) implements Peer {
         public static Juror of(Member member) {
@@ -41,6 +42,10 @@ public record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                 .filter(entry -> entry.revision() >= Lineage.startOf(snapshot.revision()))
                 .map(entry -> entry.as(Jury.class))
                 .orElse(NONE);
+    }
+
+    boolean isPair() {
+        return seats.size() == PAIR;
     }
 
     public Set<Juror> all() {
@@ -63,7 +68,7 @@ public record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                 .filter(some -> some.stream()
                                 .filter(one -> answers.getOrDefault(one, false))
                                 .count()
-                        <= some.size() / 2)
+                        <= (some.size() == PAIR ? 0 : some.size() / 2))
                 .flatMap(Set::stream)
                 .filter(one -> !answers.containsKey(one))
                 .collect(toUnmodifiableSet());
@@ -88,7 +93,9 @@ public record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                 .map(Juror::of)
                 .distinct()
                 .toList();
-        int size = ranked.size() >= SEATS ? SEATS : ranked.size() >= SEATS_MIN ? SEATS_MIN : 0;
+        int kept = ranked.size() >= SEATS ? SEATS : Math.min(ranked.size(), FEW_SEATS);
+        int size =
+                kept < PAIR ? 0 : Math.max(kept, Panel.choose(alive, isSeated).size());
         Jury changed = new Jury(Set.copyOf(ranked.subList(0, size)), seats);
         Map<Juror, Boolean> expected = changed.all().stream()
                 .filter(juror -> alive.stream()

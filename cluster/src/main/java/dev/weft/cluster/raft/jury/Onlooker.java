@@ -121,6 +121,10 @@ public final class Onlooker implements AutoCloseable {
         }
     }
 
+    public EntryId lastSeen() {
+        return memory.seen().entry();
+    }
+
     /** Lets the only gateway ask for this worker's word. */
     public void answerSummonses() {
         rpc.handle(SUMMON, _ -> {

@@ -20,18 +20,18 @@ import java.util.stream.Stream;
 /**
  * The workers that witness the commits of several gateways. The leader names them in the log.
  *
- * <p>A panel of three or five <i>binds</i>: nothing goes on without a majority of it. A panel of one cannot bind, or that
- * worker's failure would stop the catalog. Its witness may object unless all gateways agree. Its silence holds up no
- * majority that includes the {@code core}, except that of five gateways it then takes four. See journal/witnesses.md.
+ * <p>A panel of three or more <i>binds</i>: nothing goes on without a majority of it. Two majorities of four or six seats share two,
+ * so one witness may forget as well. A smaller panel must outlast the failure of any seat, and so may lack one, as {@link Quorum} says.
+ * See journal/witnesses.md.
  *
  * @param term of the leader that named it
- * @param core under a panel of one, the gateways that are left once a bare majority is. Otherwise it is empty
+ * @param core under a panel of one or two, the gateways that are left once a bare majority is. Otherwise it is empty
  */
 public record Panel(long term, Set<Seat> seats, Set<Address> core) {
     public static final String KEY = "cluster/witnesses";
     public static final Panel NONE = new Panel(0, Set.of(), Set.of());
 
-    private static final int SEATS_MAX = 5;
+    private static final int SEATS_MAX = 6;
     private static final int SEATS_TO_BIND = 3;
     private static final int GATEWAYS_FOR_SIX_VOTES = 5;
 
@@ -46,68 +46,66 @@ public record Panel(long term, Set<Seat> seats, Set<Address> core) {
     }
 
     /**
-     * Chooses an odd number of the workers, in as many racks as there are, and on machines of their own if there are such.
-     * An odd seat goes to a rack with most of the gateways, whose loss stops the catalog anyway. Otherwise those who have a
-     * seat keep it. Three seats are taken where five would let one rack or machine stop the catalog.
+     * Chooses workers in as many racks as there are, and on machines of their own if there are such. A rack with most of the
+     * gateways, whose loss stops the catalog anyway, takes up to twice its share. Otherwise those who have a seat keep it. Fewer
+     * seats are taken where more would let one rack or machine stop the catalog.
      */
     public static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated) {
-        return choose(members, isSeated, 0);
-    }
-
-    /** @param seatsMin if that is three, two workers are both chosen, since a third seat will be {@linkplain #fillUp added} */
-    public static List<Member> choose(Collection<Member> members, Predicate<Member> isSeated, int seatsMin) {
         List<Member> gateways = members.stream().filter(Member::gateway).toList();
+        Predicate<Member> isBesideMost = one -> sharingRack(one, gateways) > gateways.size() / 2;
         List<Member> left = new ArrayList<>(members);
         left.removeIf(member -> !maySit(member));
-        int size = left.size() < seatsMin ? left.size() : Math.min(SEATS_MAX, left.size() - (left.size() + 1) % 2);
-        List<Member> chosen = new ArrayList<>();
-        while (chosen.size() < size) {
+        List<Member> ranked = new ArrayList<>();
+        List<Member> best = List.of();
+        while (ranked.size() < SEATS_MAX && !left.isEmpty()) {
             Member next = left.stream()
-                    .min(comparingLong((Member one) -> sharingMachine(one, gateways) + sharingMachine(one, chosen))
-                            .thenComparingLong(one -> sharingRack(one, chosen))
-                            .thenComparing(one -> sharingRack(one, gateways) <= gateways.size() / 2)
+                    .min(comparingLong((Member one) -> sharingMachine(one, gateways) + sharingMachine(one, ranked))
+                            .thenComparingLong(one -> sharingRack(one, ranked) * (isBesideMost.test(one) ? 1 : 2))
+                            .thenComparing(one -> !isBesideMost.test(one))
                             .thenComparing(one -> !isSeated.test(one))
                             .thenComparing(Member::id))
                     .orElseThrow();
             left.remove(next);
-            chosen.add(next);
+            ranked.add(next);
+            if (ranked.size() <= SEATS_TO_BIND || exposure(ranked, gateways) <= exposure(best, gateways)) {
+                best = List.copyOf(ranked);
+            }
         }
-        List<Member> fewer = chosen.subList(0, Math.min(chosen.size(), SEATS_TO_BIND));
-        return exposure(fewer, gateways) < exposure(chosen, gateways) ? fewer : chosen;
+        return best;
     }
 
-    /** How many racks and machines have most of these seats and no majority of the gateways, so that their loss would stop the rest. */
+    /** How many racks and machines have half of these seats and no majority of the gateways, so that their loss would stop the rest. */
     private static long exposure(List<Member> seated, List<Member> gateways) {
         return Stream.<Function<Member, String>>of(Member::rack, Member::machine)
                 .flatMap(place -> seated.stream()
                         .map(place)
                         .distinct()
-                        .filter(name -> hasMostIn(name, place, seated) && !hasMostIn(name, place, gateways)))
+                        .filter(name -> 2 * countIn(name, place, seated) >= seated.size()
+                                && 2 * countIn(name, place, gateways) <= gateways.size()))
                 .count();
     }
 
-    private static boolean hasMostIn(String name, Function<Member, String> place, List<Member> members) {
-        return members.stream().map(place).filter(name::equals).count() > members.size() / 2;
+    private static long countIn(String name, Function<Member, String> place, List<Member> members) {
+        return members.stream().map(place).filter(name::equals).count();
     }
 
     public static boolean maySit(Member member) {
         return !member.gateway() && member.state() == Member.State.ACTIVE;
     }
 
-    /** Only drains may end a binding panel, or a sixth vote. Deaths could otherwise let two majorities share nobody who remembers. */
-    public int seatsMinAmong(Collection<Member> members, Voters voters) {
-        long workers = members.stream().filter(Panel::maySit).count();
-        if (binds() && workers >= SEATS_TO_BIND) {
-            return SEATS_TO_BIND;
-        }
-        return workers > 0 && !seats.isEmpty() && voters.current().size() >= GATEWAYS_FOR_SIX_VOTES ? 1 : 0;
-    }
-
-    /** Adds as many of this panel's other seats as are needed. */
-    public Set<Seat> fillUp(Set<Seat> living, int seatsMin) {
+    /**
+     * Adds this panel's other seats, as long as there are workers for them, up to three. Deaths could otherwise let two quorums share
+     * nobody who remembers. A single seat is kept only beside five gateways, since three go on without it anyway.
+     */
+    public Set<Seat> fillUp(Set<Seat> living, Collection<Member> members, Voters voters) {
+        List<String> workers =
+                members.stream().filter(Panel::maySit).map(Member::id).toList();
+        int wanted = Math.min(SEATS_TO_BIND, Math.min(seats.size(), workers.size()));
+        int seatsMin = wanted == 1 && voters.current().size() < GATEWAYS_FOR_SIX_VOTES ? 0 : wanted;
         Stream<Seat> others = seats.stream()
                 .filter(seat -> living.stream().noneMatch(one -> one.id.equals(seat.id)))
                 .sorted(comparing((Seat seat) -> living.stream().anyMatch(one -> one.address.equals(seat.address)))
+                        .thenComparing(seat -> !workers.contains(seat.id))
                         .thenComparing(Seat::id))
                 .limit(Math.max(0, seatsMin - living.size()));
         return Stream.concat(living.stream(), others).collect(toUnmodifiableSet());
@@ -136,17 +134,22 @@ public record Panel(long term, Set<Seat> seats, Set<Address> core) {
         return seats.size() >= SEATS_TO_BIND;
     }
 
-    /** Two sets of four among five gateways and a witness share two, so one of those may have forgotten. */
-    public boolean isSixthVoteBeside(Voters voters) {
-        return seats.size() == 1 && voters.current().size() >= GATEWAYS_FOR_SIX_VOTES;
+    /** Each commit reaches one of two seats, so only both together can tell that the gateways are on old disks. */
+    public boolean isPair() {
+        return seats.size() == 2;
     }
 
     public boolean hasMajority(Predicate<Seat> counts) {
         return seats.stream().filter(counts).count() > seats.size() / 2;
     }
 
-    /** Whether nothing is confirmed without this gateway, unless a majority of the panel has witnessed it. */
+    /** Whether nothing is confirmed without this gateway, unless any witnesses that {@link #canTell} include one that has seen it. */
     public boolean answersFor(Address gateway) {
-        return binds() || core.contains(gateway);
+        return core.isEmpty() ? seats.size() > 1 : core.contains(gateway);
+    }
+
+    /** What is confirmed without the core has reached every seat. */
+    public boolean canTell(Predicate<Seat> heard) {
+        return core.isEmpty() ? hasMajority(heard) : seats.stream().anyMatch(heard);
     }
 }

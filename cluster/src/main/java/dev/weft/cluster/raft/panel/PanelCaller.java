@@ -9,14 +9,12 @@ import dev.weft.cluster.raft.call.Incarnations.Incarnation;
 import dev.weft.cluster.raft.call.Whereabouts;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel.Seat;
-import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.WitnessSeat.CatchingUp;
 import dev.weft.cluster.raft.panel.WitnessSeat.Enrolment;
 import dev.weft.cluster.raft.panel.WitnessSeat.Promise;
 import dev.weft.cluster.raft.panel.WitnessSeat.Showing;
 import dev.weft.cluster.rpc.Peer;
-import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
 import java.util.Collection;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A gateway's calls to the {@link WitnessSeat} of workers. Each throws a {@link ClusterException} if it gets no answer. */
 public final class PanelCaller {
@@ -36,12 +35,15 @@ public final class PanelCaller {
     private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(30);
 
     private final Rpc rpc;
+    private final Supplier<String> clusterId;
     private final Whereabouts whereabouts;
     private final Incarnations incarnations;
     private final Executor threads;
     private final CallLimit limit = new CallLimit();
 
-    public PanelCaller(Rpc rpc, Whereabouts whereabouts, Incarnations incarnations, Executor threads) {
+    public PanelCaller(
+            Rpc rpc, Supplier<String> clusterId, Whereabouts whereabouts, Incarnations incarnations, Executor threads) {
+        this.clusterId = clusterId;
         this.incarnations = incarnations;
         this.whereabouts = whereabouts;
         this.rpc = rpc;
@@ -74,10 +76,7 @@ public final class PanelCaller {
         return current.size() == workers.size() && !current.containsValue(false);
     }
 
-    public Witnessed look(Seat seat) {
-        return promise(seat, 0).witnessed();
-    }
-
+    /** A promise of term 0 only looks. */
     public Answer promise(Seat seat, long term) {
         return promise(seat, new Promise(seat.token(), term, List.of()));
     }
@@ -91,17 +90,18 @@ public final class PanelCaller {
 
     private Answer promise(Seat seat, Promise promise) {
         Peer witness = placeOf(seat);
-        WitnessSeat.Promised promised =
-                limit.call(witness.address(), () -> rpc.call(witness, WitnessSeat.PROMISE, promise, TIMEOUT));
-        if (!promised.known().isEmpty()) {
-            incarnations.hear(promised.known());
-        }
-        return promised.answer();
+        return answerIn(limit.call(witness.address(), () -> rpc.call(witness, WitnessSeat.PROMISE, promise, TIMEOUT)));
     }
 
-    /** What the failure of a call says. */
-    public static Word wordOf(ClusterException failure) {
-        return RemoteFailure.of(failure).is(WitnessSeat.Vacant.class) ? Word.VACANT : Word.SILENT;
+    /** What a node has seen in another cluster says nothing of this one. A gateway on an empty disk cannot tell, and listens. */
+    private Answer answerIn(WitnessSeat.Reply reply) {
+        if (!reply.known().isEmpty()) {
+            incarnations.hear(reply.known());
+        }
+        String ours = clusterId.get();
+        return reply.answer().vacant() && !ours.isEmpty() && !ours.equals(reply.clusterId())
+                ? Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE)
+                : reply.answer();
     }
 
     /** The token tells the witness from a node that has taken its place, whose answer is needed too. */
@@ -109,7 +109,8 @@ public final class PanelCaller {
         return Peer.at(whereabouts.locate(seat).address());
     }
 
-    public Witnessed record(Seat seat, EntryId replaced, EntryId entry) {
-        return rpc.call(placeOf(seat), WitnessSeat.RECORD, new Showing(seat.token(), replaced, entry), RECORD_TIMEOUT);
+    public Answer record(Seat seat, EntryId replaced, EntryId entry) {
+        return answerIn(rpc.call(
+                placeOf(seat), WitnessSeat.RECORD, new Showing(seat.token(), replaced, entry), RECORD_TIMEOUT));
     }
 }

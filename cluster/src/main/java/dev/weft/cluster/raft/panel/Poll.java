@@ -16,14 +16,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers a {@link Quorum} for one election or read. The witnesses are asked at the latest once a majority of the gateways agrees. */
 public final class Poll {
     private final Quorum quorum;
-    private final Predicate<Seat> agrees;
-
+    private final Function<Seat, Word> witness;
     private final Executor threads;
     private final Set<Address> answered = new HashSet<>();
     private final Set<Address> supporting = new HashSet<>();
@@ -33,11 +32,10 @@ public final class Poll {
 
     private @Nullable Deadline patienceEnds;
 
-    /** @param agrees calls a witness */
-    public Poll(Quorum quorum, Address self, Predicate<Seat> agrees, Executor threads) {
+    /** @param witness calls one */
+    public Poll(Quorum quorum, Address self, Function<Seat, Word> witness, Executor threads) {
         this.quorum = quorum;
-        this.agrees = agrees;
-
+        this.witness = witness;
         this.threads = threads;
         answered.add(self);
         supporting.add(self);
@@ -64,7 +62,7 @@ public final class Poll {
         while (!quorum.isMet(counted, words)) {
             boolean allAnswered = answered.containsAll(quorum.voters().all());
             if (patienceEnds == null && quorum.voters().isMajority(supporting)) {
-                askWitnesses();
+                askWitnesses(Set.of());
             }
             boolean wordsAreDue = words.size() < quorum.seats().size();
             Deadline nextStep = wordsAreDue ? patienceEnds : null;
@@ -80,9 +78,13 @@ public final class Poll {
         return true;
     }
 
-    public synchronized void askWitnesses() {
+    /** @param silent count as that until they answer */
+    public synchronized void askWitnesses(Set<Seat> silent) {
         patienceEnds = Deadline.after(PanelCaller.PATIENCE);
         for (Seat seat : quorum.seats()) {
+            if (silent.contains(seat)) {
+                words.put(seat, Word.SILENT);
+            }
             awaitedWitnesses++;
             threads.execute(() -> heard(seat, ask(seat)));
         }
@@ -90,9 +92,9 @@ public final class Poll {
 
     private Word ask(Seat seat) {
         try {
-            return agrees.test(seat) ? Word.AGREES : Word.OBJECTS;
-        } catch (ClusterException e) {
-            return PanelCaller.wordOf(e);
+            return witness.apply(seat);
+        } catch (ClusterException _) {
+            return Word.SILENT;
         }
     }
 
@@ -102,23 +104,25 @@ public final class Poll {
         notifyAll();
     }
 
+    public synchronized Set<Seat> saying(Word word) {
+        return Set.copyOf(Maps.filterValues(words, word::equals).keySet());
+    }
+
     public synchronized boolean isWitnessed() {
         return quorum.isWitnessed(words);
     }
 
     /** After a poll that failed: the witnesses that were asked in vain and are needed, if there are any. */
     public synchronized Optional<Set<Seat>> silentWitnesses() {
-        Set<Seat> silent = quorum.awaited(
-                Maps.filterValues(words, word -> word == Word.SILENT || word == Word.VACANT)
-                        .keySet(),
-                seat -> words.get(seat) == Word.AGREES);
+        Set<Seat> silent =
+                quorum.awaited(Sets.union(saying(Word.SILENT), saying(Word.VACANT)), saying(Word.AGREES)::contains);
         return silent.isEmpty() ? Optional.empty() : Optional.of(silent);
     }
 
     /** The gateways that have not given their support, and all witnesses that were asked in vain. */
     public synchronized Set<Address> absentNodes() {
         Set<Address> absent = new HashSet<>(absentGateways());
-        Maps.filterValues(words, Word.SILENT::equals).keySet().forEach(seat -> absent.add(seat.address()));
+        saying(Word.SILENT).forEach(seat -> absent.add(seat.address()));
         return absent;
     }
 

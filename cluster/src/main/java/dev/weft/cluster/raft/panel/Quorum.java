@@ -1,6 +1,8 @@
 package dev.weft.cluster.raft.panel;
 
 import static java.util.Comparator.reverseOrder;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
  * Who must agree to a commit, an election or a read, as pure functions: a majority of the gateways and a majority of the
  * {@link Panel}. Any of the gateways may have forgotten, but two such quorums share a witness.
  *
+ * <p>A panel of one or two may lack a seat, if at most one gateway is missing too. That makes four of six, or five of seven, which
+ * share two nodes, or three. Unless all gateways agree, the seat must be unable to answer, and the panel's core must be there.
+ *
  * @param panels the last that is known to be committed, and all later ones in the log. Each must be satisfied, as both
  *     sets of voters must be while those change
  */
@@ -31,7 +36,7 @@ public record Quorum(Voters voters, List<Panel> panels) {
         AGREES,
         OBJECTS,
         SILENT,
-        /** The node at its place has lost, or never had, what it witnessed. */
+        /** The node at its place has lost, or never had, what it witnessed, and has seen nothing since that is missing. */
         VACANT
     }
 
@@ -63,19 +68,20 @@ public record Quorum(Voters voters, List<Panel> panels) {
         if (panel.hasMajority(seat -> words.get(seat) == Word.AGREES)) {
             return true;
         }
-        boolean allGateways = gateways.containsAll(voters.all());
-        if (panel.binds()) {
-            // No seat is left that could object, so to wait would be to stop for good.
-            return allGateways && allSay(panel, words, Word.AGREES, Word.VACANT);
+        Map<Word, Long> said =
+                panel.seats().stream().filter(words::containsKey).collect(groupingBy(words::get, counting()));
+        long lacking = panel.seats().size() - said.getOrDefault(Word.AGREES, 0L);
+        long vacant = said.getOrDefault(Word.VACANT, 0L);
+        boolean mayLack = !panel.binds() && lacking <= 1;
+        if (gateways.containsAll(voters.all())) {
+            // If the rest are vacant, no seat is left that could object, so to wait would be to stop for good.
+            return mayLack || lacking == vacant;
         }
-        boolean enough = !panel.isSixthVoteBeside(voters)
-                || Sets.difference(voters.current(), gateways).size() <= 1;
-        return allGateways
-                || (enough && gateways.containsAll(panel.core()) && allSay(panel, words, Word.SILENT, Word.VACANT));
-    }
-
-    private static boolean allSay(Panel panel, Map<Seat, Word> words, Word one, Word other) {
-        return panel.seats().stream().map(words::get).allMatch(word -> word == one || word == other);
+        return panel.seats().isEmpty()
+                || (mayLack
+                        && lacking == vacant + said.getOrDefault(Word.SILENT, 0L)
+                        && Sets.difference(voters.current(), gateways).size() <= 1
+                        && gateways.containsAll(panel.core()));
     }
 
     /**
@@ -130,7 +136,7 @@ public record Quorum(Voters voters, List<Panel> panels) {
      * The highest index that the leader of a term may confirm, or -1.
      *
      * @param heard the latest answer of each witness
-     * @param unable the witnesses that are silent or vacant
+     * @param unable the words of the witnesses that are silent, and of the nodes at vacant seats
      */
     public long confirmable(
             long term, History log, Map<Address, Long> synced, Map<Seat, Witnessed> heard, Map<Seat, Word> unable) {

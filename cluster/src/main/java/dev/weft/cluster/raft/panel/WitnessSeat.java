@@ -1,12 +1,13 @@
 package dev.weft.cluster.raft.panel;
 
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
 import dev.weft.cluster.raft.call.Incarnations;
 import dev.weft.cluster.raft.call.Incarnations.Incarnation;
 import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.History;
 import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +37,10 @@ public final class WitnessSeat {
             new Endpoint<>("witness.catch-up", CatchingUp.class, Boolean.class);
 
     /** Returns what the witness remembered before. A promise of term 0 only looks. */
-    static final Endpoint<Promise, Promised> PROMISE = new Endpoint<>("witness.promise", Promise.class, Promised.class);
+    static final Endpoint<Promise, Reply> PROMISE = new Endpoint<>("witness.promise", Promise.class, Reply.class);
 
     /** Returns what the witness remembers afterwards. */
-    public static final Endpoint<Showing, Witnessed> RECORD =
-            new Endpoint<>("witness.record", Showing.class, Witnessed.class);
+    public static final Endpoint<Showing, Reply> RECORD = new Endpoint<>("witness.record", Showing.class, Reply.class);
 
     private static final byte FORMAT = 1;
     private static final int BYTES = 1 + 5 * Long.BYTES + Integer.BYTES;
@@ -51,25 +52,45 @@ public final class WitnessSeat {
     /** @param showing a confirmed entry, which is no older than any that its leader had when it heard of this start */
     record CatchingUp(long start, Showing showing) {}
 
-    public record Answer(Witnessed witnessed, boolean current) {}
+    /**
+     * @param vacant the node has no memory of the seat that was called, and tells what it has witnessed in another
+     * @param heardOf at a vacant seat, a confirmed entry. A false one that the node has been shown since must not hide that
+     */
+    public record Answer(Witnessed witnessed, boolean current, boolean vacant, EntryId heardOf) {
+        public static Answer ofSeat(Witnessed witnessed, boolean current) {
+            return new Answer(witnessed, current, false, EntryId.NONE);
+        }
+
+        public static Answer ofVacancy(Witnessed witnessed, EntryId heardOf) {
+            return new Answer(witnessed.promise(heardOf.term()), false, true, heardOf);
+        }
+
+        public boolean knowsMore(Predicate<EntryId> isKnown) {
+            return !isKnown.test(witnessed.last()) || !isKnown.test(heardOf);
+        }
+
+        /** A vacant seat helps nobody, but objects as any other does. */
+        public Word wordOn(History log, Predicate<Witnessed> agrees) {
+            if (vacant) {
+                return knowsMore(log::covers) ? Word.OBJECTS : Word.VACANT;
+            }
+            return agrees.test(witnessed) ? Word.AGREES : Word.OBJECTS;
+        }
+    }
 
     /** @param known comes from a gateway that rejoins, of which the absent ones have not heard */
     record Promise(long token, long term, List<Incarnation> known) {}
 
-    record Promised(Answer answer, List<Incarnation> known) {}
+    public record Reply(String clusterId, Answer answer, List<Incarnation> known) {}
 
     record Showing(long token, EntryId replaced, EntryId entry) {}
-
-    static final class Vacant extends ClusterException {
-        Vacant() {
-            super("This node has lost what it had witnessed");
-        }
-    }
 
     private record Memory(long token, Witnessed witnessed) {}
 
     private final Path file;
-    private final Supplier<String> owner;
+    private final Supplier<String> clusterId;
+    private final String node;
+    private final Supplier<EntryId> seen;
     private final long start = RANDOM.nextLong();
     private final Incarnations incarnations;
     private volatile boolean current;
@@ -81,10 +102,16 @@ public final class WitnessSeat {
     /** The disk is known to have this entry, and at least this term. It is null until the file has been read. */
     private volatile @Nullable Memory saved;
 
-    /** @param owner names the node and its cluster, so that a file which was made for others counts as damaged */
-    public WitnessSeat(Path file, Supplier<String> owner) {
+    /**
+     * A file that was made for another node or cluster counts as damaged.
+     *
+     * @param seen a confirmed entry of which the worker has heard, with or without a seat
+     */
+    public WitnessSeat(Path file, Supplier<String> clusterId, String node, Supplier<EntryId> seen) {
         this.file = file;
-        this.owner = owner;
+        this.clusterId = clusterId;
+        this.node = node;
+        this.seen = seen;
         this.incarnations = new Incarnations(file.resolveSibling(Incarnations.FILE_NAME));
     }
 
@@ -92,34 +119,36 @@ public final class WitnessSeat {
         rpc.handle(ENROL, _ -> enrol());
         rpc.handle(CATCH_UP, this::catchUp);
         rpc.handle(PROMISE, promise -> {
-            boolean wasCurrent = current;
             if (promise.term == 0) {
-                return new Promised(new Answer(recall(promise.token), wasCurrent), List.of());
+                return new Reply(clusterId.get(), recall(promise.token), List.of());
             }
             incarnations.hear(promise.known);
-            return new Promised(new Answer(promise(promise), wasCurrent), incarnations.all());
+            Answer answer = promise(promise);
+            return new Reply(clusterId.get(), answer, answer.vacant ? List.of() : incarnations.all());
         });
-        rpc.handle(RECORD, this::record);
+        rpc.handle(RECORD, showing -> new Reply(clusterId.get(), record(showing), List.of()));
     }
 
     synchronized Enrolment enrol() throws IOException {
         Memory memory = load().orElseGet(() -> new Memory(RANDOM.nextLong(), Witnessed.NOTHING));
         save(memory);
-        return new Enrolment(memory.token, start, new Answer(memory.witnessed, current));
+        return new Enrolment(memory.token, start, Answer.ofSeat(memory.witnessed, current));
     }
 
     synchronized boolean catchUp(CatchingUp catchingUp) throws IOException {
-        if (catchingUp.start == start
-                && record(catchingUp.showing).last().position().reaches(catchingUp.showing.entry.position())) {
-            current = true;
+        if (catchingUp.start == start) {
+            Answer answer = record(catchingUp.showing);
+            if (!answer.vacant && answer.witnessed.last().position().reaches(catchingUp.showing.entry.position())) {
+                current = true;
+            }
         }
         return current;
     }
 
-    synchronized Witnessed promise(Promise promise) throws IOException {
-        Witnessed before = recall(promise.token);
-        if (promise.term > before.term()) {
-            Witnessed after = before.promise(promise.term);
+    synchronized Answer promise(Promise promise) throws IOException {
+        Answer before = recall(promise.token);
+        if (!before.vacant && promise.term > before.witnessed.term()) {
+            Witnessed after = before.witnessed.promise(promise.term);
             if (promise.term > reservedTerm) {
                 write(new Memory(promise.token, slow ? after.withReserve() : after));
             }
@@ -128,22 +157,25 @@ public final class WitnessSeat {
         return before;
     }
 
-    synchronized Witnessed record(Showing showing) throws IOException {
-        Witnessed before = recall(showing.token);
-        Witnessed after = before.record(showing.replaced, showing.entry);
-        if (!after.equals(before)) {
-            save(new Memory(showing.token, after));
+    synchronized Answer record(Showing showing) throws IOException {
+        Answer before = recall(showing.token);
+        Witnessed after = before.witnessed.record(showing.replaced, showing.entry);
+        if (before.vacant || after.equals(before.witnessed)) {
+            return before;
         }
-        return after;
+        save(new Memory(showing.token, after));
+        return Answer.ofSeat(after, current);
     }
 
     /** Takes no lock once the file has been read, so that a read does not wait for another's sync. */
-    private Witnessed recall(long token) throws IOException {
+    private Answer recall(long token) throws IOException {
+        boolean wasCurrent = current;
         Memory known = saved;
-        return (known == null ? load() : Optional.of(known))
-                .filter(memory -> memory.token == token)
-                .orElseThrow(Vacant::new)
-                .witnessed;
+        Optional<Memory> memory = known == null ? load() : Optional.of(known);
+        Witnessed witnessed = memory.map(Memory::witnessed).orElse(Witnessed.NOTHING);
+        return memory.isPresent() && memory.get().token == token
+                ? Answer.ofSeat(witnessed, wasCurrent)
+                : Answer.ofVacancy(witnessed, seen.get());
     }
 
     private synchronized Optional<Memory> load() throws IOException {
@@ -192,7 +224,7 @@ public final class WitnessSeat {
                 .putLong(last.index())
                 .putLong(last.nonce());
         CRC32C crc = new CRC32C();
-        crc.update(owner.get().getBytes(StandardCharsets.UTF_8));
+        crc.update((clusterId.get() + "/" + node).getBytes(StandardCharsets.UTF_8));
         crc.update(bytes.array(), 0, bytes.position());
         return bytes.putInt((int) crc.getValue()).array();
     }

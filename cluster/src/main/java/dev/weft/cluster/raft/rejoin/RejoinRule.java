@@ -2,8 +2,10 @@ package dev.weft.cluster.raft.rejoin;
 
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.panel.Panel;
@@ -30,10 +32,11 @@ import java.util.stream.Stream;
  * <p><b>From everyone</b>. Every election and commit reached a majority; if only a minority of the disks have
  * forgotten, someone remembers each. Nobody can be left out, since the one who remembers may be the absent one. Old
  * disks cannot be counted, but empty ones can, and with too many of those we refuse. We also refuse if a
- * gateway knows of a commit that no log reaches.
+ * gateway knows of a commit that no log reaches. If most have restarted, all of them may be on old disks. A binding panel then
+ * elects none of them, and a pair of witnesses must be heard first.
  *
  * <p><b>From witnesses</b>, if neither is possible. We need a majority that includes us and a <i>voucher</i>: a gateway that
- * has kept running, and without which nothing is confirmed unless a majority of the {@link Panel} has seen it. So every
+ * has kept running, and without which nothing is confirmed unless the {@link Panel} can tell of it. So every
  * confirmed change is in the voucher's log or known to the witnesses. They also promise a later term, since an absent
  * leader may still count our lost acknowledgement.
  */
@@ -51,6 +54,30 @@ public final class RejoinRule {
 
     public record Wait(String reason) implements Verdict {}
 
+    /** A bound that holds if the nodes at all these seats have seen nothing beyond it. */
+    public record Provisional(Bound bound, Set<Seat> seats) implements Verdict {
+        public Verdict after(Map<Seat, Answer> heard) {
+            Set<Seat> knowingMore = Maps.filterValues(
+                            heard, one -> one.knowsMore(entry -> bound.last.reaches(entry.position())))
+                    .keySet();
+            if (!knowingMore.isEmpty()) {
+                return new Wait(
+                        "the workers at %s have witnessed a change that these gateways lack, so they were put back to old disks. If there are newer disks, stop all gateways and put those back"
+                                .formatted(Address.names(knowingMore.stream().map(Seat::address))));
+            }
+            Set<Seat> absent = Sets.difference(seats, heard.keySet());
+            if (!absent.isEmpty()) {
+                return new Wait(
+                        "the workers at %s are absent, and only both witnesses can tell whether the gateways have started on old disks. Start them, or empty workers at their addresses"
+                                .formatted(Address.names(absent.stream().map(Seat::address))));
+            }
+            long term = heard.values().stream()
+                    .mapToLong(one -> one.witnessed().termAfter(bound.term))
+                    .reduce(bound.term, Math::max);
+            return new Bound(term, bound.last, true);
+        }
+    }
+
     /** @param forced the operator accepts the loss of whatever only the absent gateways and lost disks held */
     public static Verdict decide(ReplicaStatus self, List<ReplicaStatus> answers, boolean forced) {
         List<ReplicaStatus> all =
@@ -65,11 +92,11 @@ public final class RejoinRule {
                     .filter(other -> other.clusterId().equals(self.clusterId()))
                     .toList();
             Verdict amongOurs = decide(self, ours, false);
-            return amongOurs instanceof Bound
-                    ? amongOurs
-                    : new Wait("the gateways' disks belong to different clusters");
+            return amongOurs instanceof Wait ? new Wait("the gateways' disks belong to different clusters") : amongOurs;
         }
-        ReplicaStatus newest = all.stream().max(comparing(ReplicaStatus::last)).orElseThrow();
+        ReplicaStatus newest = all.stream()
+                .max(comparing(ReplicaStatus::last).thenComparing(ReplicaStatus::confirmed))
+                .orElseThrow();
         Set<Address> voters = newest.voters();
         List<ReplicaStatus> heard =
                 all.stream().filter(one -> voters.contains(one.address())).toList();
@@ -124,7 +151,13 @@ public final class RejoinRule {
         if (heard.stream().anyMatch(one -> one.knowsCommitBeyond(newest.last()))) {
             return new Wait("the gateways' logs are damaged or old, and none of them has every confirmed change");
         }
-        return new Bound(term, newest.last(), true);
+        Bound bound = new Bound(term, newest.last(), true);
+        Set<Seat> pairs = newest.panels().stream()
+                .filter(panel -> panel.in(term).isPair())
+                .flatMap(panel -> panel.seats().stream())
+                .collect(toUnmodifiableSet());
+        long restarted = heard.stream().filter(one -> !one.caughtUp()).count();
+        return restarted < majority || pairs.isEmpty() ? bound : new Provisional(bound, pairs);
     }
 
     /**
@@ -188,7 +221,7 @@ public final class RejoinRule {
         // A witness that has restarted may be on an old disk, as we may.
         Set<Seat> current = Maps.filterValues(heard, Answer::current).keySet();
         List<Panel> panels = panelsToHear(self, answers);
-        if (!panels.stream().allMatch(panel -> panel.hasMajority(current::contains))) {
+        if (!panels.stream().allMatch(panel -> panel.canTell(current::contains))) {
             return new Wait(
                     "a gateway is absent, and the workers at %s, which witness the commits, are absent or have restarted"
                             .formatted(Address.names(panels.stream()

@@ -8,6 +8,8 @@ import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.PanelCaller;
 import dev.weft.cluster.raft.panel.Poll;
 import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import java.io.IOException;
@@ -36,6 +38,7 @@ final class Ballot {
     private final Poll poll;
     private final Map<Address, EntryId> votes = new ConcurrentHashMap<>();
     private final Map<Seat, Witnessed> heard = new ConcurrentHashMap<>();
+    private final Set<Seat> knowingMore = ConcurrentHashMap.newKeySet();
 
     Ballot(Replica replica, long term) {
         this.replica = replica;
@@ -44,10 +47,7 @@ final class Ballot {
         this.answersCount = replica.quorumCaller().watchAnswers();
         this.quorum = replica.quorum(term);
         this.poll = new Poll(
-                quorum,
-                replica.address(),
-                this::isElectedBy,
-                replica.witnesses().threads());
+                quorum, replica.address(), this::wordOf, replica.witnesses().threads());
     }
 
     long term() {
@@ -66,11 +66,17 @@ final class Ballot {
         return end.remaining();
     }
 
-    private boolean isElectedBy(Seat seat) {
-        Witnessed before = replica.witnesses().promise(seat, term).witnessed();
-        heard.put(seat, before);
+    /** The node at a vacant seat may object, but settles no fork, since it does not know all that the seat has witnessed. */
+    private Word wordOf(Seat seat) {
+        Answer before = replica.witnesses().promise(seat, term);
+        if (!before.vacant()) {
+            heard.put(seat, before.witnessed());
+        }
+        if (before.knowsMore(log::covers)) {
+            knowingMore.add(seat);
+        }
         votes.forEach((voter, last) -> poll.supportedBy(voter, counts(last)));
-        return before.elects(term, log);
+        return before.wordOn(log, witnessed -> witnessed.elects(term, log));
     }
 
     /**
@@ -111,8 +117,6 @@ final class Ballot {
         Set<Address> forkedGateways =
                 Maps.filterValues(Map.copyOf(votes), log::forksFrom).keySet();
         OptionalLong kept = quorum.disownedAfter(log, log.lastKnownCommit(term), forkedGateways, Map.copyOf(heard));
-        Set<Seat> knowingMore = Maps.filterValues(Map.copyOf(heard), witnessed -> !log.covers(witnessed.last()))
-                .keySet();
         if (replica.term() != term || replica.leader().isPresent()) {
             // Another may have won, and changed the log that was compared.
             return;

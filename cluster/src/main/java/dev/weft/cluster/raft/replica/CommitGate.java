@@ -8,6 +8,7 @@ import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.PanelCaller;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
@@ -144,9 +145,11 @@ final class CommitGate {
         Set<Seat> knowingMore = new HashSet<>();
         for (Seat seat : quorum.seats()) {
             Witnessed known = heard.getOrDefault(seat, Witnessed.NOTHING);
-            if (!known.upholds(term, replica.log())) {
+            boolean upholds = known.upholds(term, replica.log());
+            if (!upholds || failing.get(seat) == Word.OBJECTS) {
                 knowingMore.add(seat);
-            } else if (!calls.containsKey(seat) && known.vouchesUpTo(term, replica.log()) < entry.index()) {
+            }
+            if (upholds && !calls.containsKey(seat) && known.vouchesUpTo(term, replica.log()) < entry.index()) {
                 calls.put(seat, Deadline.after(PanelCaller.PATIENCE));
                 replica.witnesses().threads().execute(() -> show(seat, known.last(), entry));
             }
@@ -168,13 +171,17 @@ final class CommitGate {
 
     private void show(Seat seat, EntryId replaced, EntryId entry) {
         try {
-            Optional<Witnessed> answer = ask(seat, replaced, entry);
-            answer.ifPresent(witnessed -> replica.heardAsLeader(term, witnessed));
-            if (answer.isEmpty()) {
+            Optional<Answer> answer = ask(seat, replaced, entry);
+            answer.ifPresent(said -> replica.heardAsLeader(term, said));
+            Optional<Witnessed> seated = answer.filter(said -> !said.vacant()).map(Answer::witnessed);
+            if (seated.isEmpty()) {
+                Word word = answer.map(said -> said.wordOn(replica.log(), _ -> false))
+                        .orElse(Word.SILENT);
+                update(() -> failing.put(seat, word));
                 LockSupport.parkNanos(RETRY_PAUSE.toNanos());
             }
             update(() -> {
-                answer.ifPresent(witnessed -> {
+                seated.ifPresent(witnessed -> {
                     heard.put(seat, witnessed);
                     failing.remove(seat);
                 });
@@ -185,7 +192,7 @@ final class CommitGate {
         }
     }
 
-    private Optional<Witnessed> ask(Seat seat, EntryId replaced, EntryId entry) {
+    private Optional<Answer> ask(Seat seat, EntryId replaced, EntryId entry) {
         // A witness that knew of an entry which only a minority has synced would stand in the way of a sound majority.
         long pause = FLUSH_POLL_MIN.toNanos();
         while (replica.log().flushIndex() < entry.index() && replica.leadsIn(term)) {
@@ -196,8 +203,7 @@ final class CommitGate {
             return replica.leadsIn(term)
                     ? Optional.of(replica.witnesses().record(seat, replaced, entry))
                     : Optional.empty();
-        } catch (ClusterException e) {
-            update(() -> failing.put(seat, PanelCaller.wordOf(e)));
+        } catch (ClusterException _) {
             return Optional.empty();
         }
     }

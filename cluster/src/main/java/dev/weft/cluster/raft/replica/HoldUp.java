@@ -47,8 +47,9 @@ public final class HoldUp {
     }
 
     public synchronized void bySilenceAtStartOf(Collection<Member> workers) {
-        note("the workers at %s are absent, which alone can tell whether the gateways have started on old disks"
-                .formatted(names(workers.stream().map(Member::address))));
+        note(
+                "the workers at %s are absent, which alone can tell whether the gateways have started on old disks. Empty workers at their addresses would do"
+                        .formatted(names(workers.stream().map(Member::address))));
         awaitsTestimony = true;
     }
 

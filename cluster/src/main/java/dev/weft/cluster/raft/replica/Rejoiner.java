@@ -140,7 +140,9 @@ final class Rejoiner {
         boolean everyoneAnswered = answers.size() == known.size();
         answers.forEach(answer -> known.addAll(answer.voters()));
         Verdict unforced = RejoinRule.decide(self, answers, false);
-        if (unforced instanceof Wait(String absence)
+        if (unforced instanceof RejoinRule.Provisional provisional) {
+            unforced = provisional.after(replica.witnesses().promises(provisional.seats(), 0));
+        } else if (unforced instanceof Wait(String absence)
                 && !patient
                 && !everyoneAnswered
                 && !replica.gate().isForced()) {
@@ -205,7 +207,7 @@ final class Rejoiner {
 
     /** What a witness has said still stands against us once it is silent, but no longer counts for us. */
     private Map<Panel.Seat, WitnessSeat.Answer> askWitnesses(Set<Panel.Seat> seats, long term) {
-        witnesses.replaceAll((_, earlier) -> new WitnessSeat.Answer(earlier.witnessed(), false));
+        witnesses.replaceAll((_, earlier) -> WitnessSeat.Answer.ofSeat(earlier.witnessed(), false));
         witnesses.putAll(replica.witnesses().promises(seats, term));
         return witnesses;
     }

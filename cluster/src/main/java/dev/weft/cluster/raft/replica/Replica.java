@@ -17,6 +17,7 @@ import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.log.Voters;
 import dev.weft.cluster.raft.panel.PanelCaller;
 import dev.weft.cluster.raft.panel.Quorum;
+import dev.weft.cluster.raft.panel.WitnessSeat;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.raft.rejoin.ColdStart;
 import dev.weft.cluster.raft.rejoin.RejoinRule;
@@ -233,7 +234,9 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    public void heardAsLeader(long term, Witnessed witnessed) {
+    public void heardAsLeader(long term, WitnessSeat.Answer answer) {
+        Witnessed witnessed = answer.witnessed();
+        heardAsLeader(term, answer.heardOf());
         heardAsLeader(term, witnessed.last());
         if (witnessed.termAfter(term) > term) {
             transport.stepDown(term, witnessed.term());

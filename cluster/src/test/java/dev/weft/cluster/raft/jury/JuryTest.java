@@ -19,17 +19,28 @@ final class JuryTest {
     private static final Jury FIRST = Jury.NONE.next(workers("abcde"), workers("abcde"), _ -> true);
 
     @Test
-    void ofFourWorkersThreeSitAndTheFourthTakesADeadOnesSeat() {
+    void fourOrSixSitForAsLongAsTheyLive() {
         Jury jury = Jury.NONE.next(workers("abcd"), workers("abcd"), _ -> true);
-        assertThat(jury.seats()).isEqualTo(answers("abc").keySet());
+        assertThat(jury.seats()).isEqualTo(answers("abcd").keySet());
+        assertThat(jury.isSatisfiedBy(answers("ab"))).isFalse();
         assertThat(jury.next(workers("abcd"), workers("abcd"), _ -> true)).isEqualTo(jury);
         assertThat(jury.next(workers("abcd"), workers("acd"), _ -> true).seats())
                 .isEqualTo(answers("acd").keySet());
+        assertThat(FIRST.next(workers("abcdefg"), workers("abcdefg"), _ -> true).seats())
+                .hasSize(6);
+    }
+
+    @Test
+    void oneOfTwoIsEnoughAndTheOtherKeepsItsSeat() {
+        Jury jury = Jury.NONE.next(workers("ab"), workers("ab"), _ -> true);
+        assertThat(jury.isSatisfiedBy(answers("b"))).isTrue();
+        assertThat(jury.isSatisfiedBy(answers("A"))).isFalse();
+        assertThat(jury.next(workers("ab"), workers("b"), _ -> true)).isEqualTo(jury);
     }
 
     /** The first rack is the gateway's, and the others are the workers'. */
     @ParameterizedTest
-    @CsvSource({"111,''", "1111,123", "1222,123", "12234,134", "12223,124"})
+    @CsvSource({"11,''", "111,12", "1111,123", "1222,123", "12234,134", "12223,1234", "11234,1234"})
     void fewWorkersSitInAsManyRacksAsThereAre(String racks, String seated) {
         List<Member> members = IntStream.range(0, racks.length())
                 .mapToObj(node -> new Member(
@@ -46,7 +57,7 @@ final class JuryTest {
         Jury jury = Jury.NONE.next(members, members, _ -> true);
         assertThat(jury.seats().stream().map(Jury.Juror::id).sorted().collect(joining()))
                 .isEqualTo(seated);
-        assertThat(jury.next(members, members.subList(0, 3), _ -> true))
+        assertThat(jury.next(members, members.subList(0, 2), _ -> true))
                 .as("after deaths")
                 .isEqualTo(jury);
     }
@@ -79,10 +90,10 @@ final class JuryTest {
 
     @Test
     void aSickJurorGivesItsSeatToAWorkerThatIsWell() {
-        Predicate<Member> isWell = workers("cdef")::contains;
-        assertThat(FIRST.next(workers("abcdef"), workers("abcdef"), isWell).seats())
-                .hasSize(5)
-                .containsAll(answers("cdef").keySet());
+        Predicate<Member> isWell = workers("cdefg")::contains;
+        assertThat(FIRST.next(workers("abcdefg"), workers("abcdefg"), isWell).seats())
+                .hasSize(6)
+                .containsAll(answers("cdefg").keySet());
         assertThat(FIRST.next(workers("abcde"), workers("abcde"), isWell)).isEqualTo(FIRST);
     }
 
@@ -91,10 +102,15 @@ final class JuryTest {
         Jury ending = FIRST.next(workers("abcd"), workers("abcd"), _ -> true);
         assertThat(ending.isSatisfiedBy(answers("ab"))).isFalse();
         Jury small = ending.next(workers("abcd"), workers("abcd"), _ -> true);
-        assertThat(small.all()).hasSize(3);
-        ending = small.next(workers("ab"), workers("ab"), _ -> true);
-        assertThat(ending.isSatisfiedBy(answers("a"))).isFalse();
-        assertThat(ending.next(workers("ab"), workers("ab"), _ -> true)).isEqualTo(Jury.NONE);
+        assertThat(small.all()).hasSize(4);
+        ending = small.next(
+                workers("a"),
+                workers("abcd").stream()
+                        .map(one -> one.id().equals("a") ? one : one.withState(Member.State.DRAINING))
+                        .toList(),
+                _ -> true);
+        assertThat(ending.isSatisfiedBy(answers("ab"))).isFalse();
+        assertThat(ending.next(workers("a"), workers("a"), _ -> true)).isEqualTo(Jury.NONE);
     }
 
     @Test

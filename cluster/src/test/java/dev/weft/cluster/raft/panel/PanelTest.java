@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.log.Voters;
 import dev.weft.cluster.rpc.Address;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,19 +20,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class PanelTest {
     @ParameterizedTest
-    @CsvSource({"0,0", "1,1", "2,1", "3,3", "4,3", "5,5", "1000,5"})
-    void aPanelIsOddAndSmall(int workers, int seats) {
+    @CsvSource({"0,0", "1,1", "2,2", "3,3", "4,4", "5,5", "1000,6"})
+    void aPanelHasUpToSixSeats(int workers, int seats) {
         assertThat(Panel.choose(cluster(workers, 1), _ -> false)).hasSize(seats).noneMatch(Member::gateway);
     }
 
     @ParameterizedTest
     @CsvSource({"2,r1", "3,r0", "3,r1", "3,r2", "10,r0"})
-    void aRackWithOneGatewayNeverHasMostSeats(int racks, String rack) {
+    void aRackWithOneGatewayNeverHasHalfOfTheSeats(int racks, String rack) {
         Map<String, Long> seats = Panel.choose(
                         cluster(40, racks), member -> member.rack().equals(rack))
                 .stream()
                 .collect(groupingBy(Member::rack, counting()));
         assertThat(seats.get(rack)).isLessThan(3);
+        assertThat(seats.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(6);
     }
 
     @Test
@@ -54,6 +56,19 @@ final class PanelTest {
                 .extracting(Member::id)
                 .filteredOn(id -> id.startsWith("seated"))
                 .containsExactly("seated");
+    }
+
+    @Test
+    void aDeadWorkerKeepsItsSeatInAPairBeforeOneThatHasLeft() {
+        List<Member> members = cluster(3, 1).subList(3, 6);
+        List<Panel.Seat> seats = members.stream()
+                .map(one -> new Panel.Seat(one.id(), new Address(one.id(), 1), 1))
+                .toList();
+        Panel panel = new Panel(1, Set.copyOf(seats), Set.of());
+        Voters voters = new Voters(Set.of(), Set.of());
+        assertThat(panel.fillUp(Set.of(seats.get(2)), members.subList(1, 3), voters))
+                .containsExactlyInAnyOrderElementsOf(seats.subList(1, 3));
+        assertThat(panel.fillUp(Set.of(), members.subList(2, 3), voters)).isEmpty();
     }
 
     @Test

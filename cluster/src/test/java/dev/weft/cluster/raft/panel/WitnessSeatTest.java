@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.cluster.raft.FailingDisk;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.WitnessSeat.CatchingUp;
 import dev.weft.cluster.raft.panel.WitnessSeat.Promise;
 import dev.weft.cluster.raft.panel.WitnessSeat.Showing;
@@ -27,7 +28,7 @@ final class WitnessSeatTest {
     @BeforeEach
     void witness(@TempDir Path directory) throws IOException {
         file = directory.resolve("witnessed");
-        seat = new WitnessSeat(file, () -> "node");
+        seat = seatAt(file, "node");
         token = seat.enrol().token();
         seat.record(new Showing(token, EntryId.NONE, SHOWN));
     }
@@ -35,9 +36,11 @@ final class WitnessSeatTest {
     @Test
     void whatWasWitnessedAndPromisedOutlastsARestart() throws IOException {
         seat.promise(new Promise(token, 5, List.of()));
-        WitnessSeat restarted = new WitnessSeat(file, () -> "node");
+        WitnessSeat restarted = seatAt(file, "node");
         assertThat(restarted.enrol().token()).isEqualTo(token);
-        assertThat(restarted.record(new Showing(token, SHOWN, new EntryId(new LogPosition(4, 11), 78))))
+        assertThat(restarted
+                        .record(new Showing(token, SHOWN, new EntryId(new LogPosition(4, 11), 78)))
+                        .witnessed())
                 .isEqualTo(new Witnessed(5, SHOWN));
     }
 
@@ -45,7 +48,7 @@ final class WitnessSeatTest {
     void aRestartedWitnessIsCurrentOnlyOnceALeaderThatKnowsOfThisStartHasCaughtItUp() throws IOException {
         Showing commit = new Showing(token, SHOWN, new EntryId(new LogPosition(2, 11), 78));
         long earlierStart = seat.enrol().start();
-        WitnessSeat restarted = new WitnessSeat(file, () -> "node");
+        WitnessSeat restarted = seatAt(file, "node");
         assertThat(restarted.catchUp(new CatchingUp(earlierStart, commit))).isFalse();
         assertThat(restarted.catchUp(new CatchingUp(restarted.enrol().start(), commit)))
                 .isTrue();
@@ -55,14 +58,15 @@ final class WitnessSeatTest {
     void aSlowWitnessSyncsOnceForManyPromisesAndKeepsThemAllAfterARestart() throws IOException {
         var disk = new FailingDisk(Integer.MAX_VALUE);
         disk.slowDown(PanelCaller.PATIENCE);
-        var slow = new WitnessSeat(disk.at(file), () -> "node");
+        var slow = seatAt(disk.at(file), "node");
         slow.promise(new Promise(token, 5, List.of()));
         byte[] afterTheFirst = Files.readAllBytes(file);
 
-        assertThat(slow.promise(new Promise(token, 6, List.of()))).isEqualTo(new Witnessed(5, SHOWN));
+        assertThat(slow.promise(new Promise(token, 6, List.of())).witnessed()).isEqualTo(new Witnessed(5, SHOWN));
         assertThat(file).hasBinaryContent(afterTheFirst);
-        assertThat(new WitnessSeat(file, () -> "node")
+        assertThat(seatAt(file, "node")
                         .promise(new Promise(token, 6, List.of()))
+                        .witnessed()
                         .term())
                 .isGreaterThanOrEqualTo(6);
     }
@@ -70,26 +74,45 @@ final class WitnessSeatTest {
     @Test
     void aLeaderMustNameTheEntryThatItReplaces() throws IOException {
         EntryId next = new EntryId(new LogPosition(2, 11), 78);
-        assertThat(seat.record(new Showing(token, EntryId.NONE, next)).last()).isEqualTo(SHOWN);
-        assertThat(seat.record(new Showing(token, SHOWN, next)).last()).isEqualTo(next);
+        assertThat(seat.record(new Showing(token, EntryId.NONE, next))
+                        .witnessed()
+                        .last())
+                .isEqualTo(SHOWN);
+        assertThat(seat.record(new Showing(token, SHOWN, next)).witnessed().last())
+                .isEqualTo(next);
     }
 
     @Test
     void aFileWithAnyByteChangedOrOfAnotherNodeLosesItsSeat() throws IOException {
         byte[] sound = Files.readAllBytes(file);
-        assertThatTheSeatIsLost(new WitnessSeat(file, () -> "another node"));
+        assertThatTheSeatIsLost(seatAt(file, "another node"));
         for (int offset = 0; offset < sound.length; offset++) {
             byte[] damaged = sound.clone();
             damaged[offset] ^= 1;
             Files.write(file, damaged);
-            assertThatTheSeatIsLost(new WitnessSeat(file, () -> "node"));
+            assertThatTheSeatIsLost(seatAt(file, "node"));
         }
     }
 
     private void assertThatTheSeatIsLost(WitnessSeat restarted) throws IOException {
         assertThat(restarted.enrol().token()).isNotEqualTo(token);
-        assertThatThrownBy(() -> restarted.promise(new Promise(token, 5, List.of())))
-                .hasMessageContaining("has lost");
+        assertThat(restarted.promise(new Promise(token, 5, List.of())))
+                .isEqualTo(Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE));
+    }
+
+    @Test
+    void aVacantSeatTellsWhatItsNodeHasSeenAndTakesNothing() throws IOException {
+        EntryId next = new EntryId(new LogPosition(2, 11), 78);
+        assertThat(seat.record(new Showing(token + 1, SHOWN, next)))
+                .isEqualTo(Answer.ofVacancy(new Witnessed(2, SHOWN), EntryId.NONE));
+        assertThat(new WitnessSeat(file, () -> "cluster", "node", () -> next)
+                        .promise(new Promise(token + 1, 5, List.of())))
+                .isEqualTo(Answer.ofVacancy(new Witnessed(2, SHOWN), next));
+        assertThat(seatAt(file, "node").enrol().state().witnessed()).isEqualTo(new Witnessed(2, SHOWN));
+    }
+
+    private static WitnessSeat seatAt(Path file, String node) {
+        return new WitnessSeat(file, () -> "cluster", node, () -> EntryId.NONE);
     }
 
     @Test

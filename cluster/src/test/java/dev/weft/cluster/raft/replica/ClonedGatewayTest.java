@@ -10,6 +10,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.RaftCatalog;
+import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.WitnessSeat;
 import dev.weft.cluster.rpc.Address;
@@ -92,7 +93,7 @@ final class ClonedGatewayTest {
         Gateway original = all.get(0);
         Gateway voucher = all.get(1);
         Gateway absent = all.get(2);
-        new WitnessSeat(root.resolve("witnessed"), WORKER::id).serve(worker);
+        new WitnessSeat(root.resolve("witnessed"), () -> "", WORKER.id(), () -> EntryId.NONE).serve(worker);
         reachingTheWorker = started;
         all.forEach(gateway -> keepers.add(gateway.catalog.keepWitnesses(() -> List.of(WORKER), _ -> true)));
         awaitPanel(all, Set.of());

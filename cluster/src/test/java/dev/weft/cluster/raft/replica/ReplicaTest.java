@@ -90,7 +90,8 @@ final class ReplicaTest {
                 self,
                 gateways,
                 caller("ours"),
-                new PanelCaller(rpc, new Whereabouts(), new Incarnations(root.resolve("lives")), Runnable::run),
+                new PanelCaller(
+                        rpc, () -> "", new Whereabouts(), new Incarnations(root.resolve("lives")), Runnable::run),
                 new ColdStart(),
                 _ -> onChange.run());
         replica.gate().learn(new RejoinRule.Bound(0, LogPosition.NONE, false));

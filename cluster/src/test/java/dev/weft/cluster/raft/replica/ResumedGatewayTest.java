@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.CatalogRecovery;
 import dev.weft.cluster.base.ClusterException;
@@ -35,6 +36,7 @@ import dev.weft.cluster.raft.jury.Onlooker.Shown;
 import dev.weft.cluster.raft.jury.Onlooker.Testimony;
 import dev.weft.cluster.raft.jury.Timeline;
 import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.log.Voters;
 import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.PanelCaller;
@@ -97,8 +99,8 @@ final class ResumedGatewayTest {
     private final Map<Address, AppendEntriesRequestProto> lastHeartbeats = new ConcurrentHashMap<>();
     private final Map<Address, RaftCatalog> catalogs = new ConcurrentHashMap<>();
 
-    /** The follower whose answers to {@link #leader} come from a future that it will forget. */
-    private volatile Address forgetful;
+    /** The followers whose answers to {@link #leader} come from a future that they will forget. */
+    private volatile Set<Address> forgetful = Set.of();
 
     private volatile Set<Address> paused = Set.of();
     private final FailingDisk workersDisk = new FailingDisk(Integer.MAX_VALUE);
@@ -117,13 +119,42 @@ final class ResumedGatewayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {1, 2, 3})
     void aFollowerThatIsResumedUndoesNoCommit(int workers) {
         start(workers);
         confirmAChangeThatOnlyTheLeaderKeeps();
+        assertThatTheOthersStopUntilAllAreBack();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"w0", "w1"})
+    void twoOfFiveGatewaysThatAreResumedUndoNoCommitWhileOneOfTwoWorkersIsAbsent(String absent) {
+        start(5, 2);
+        confirmAChangeThatOnlyTheLeaderKeeps(Set.of(second, third));
+        cutOff.add(new Address(absent, 1));
+        reconnectTheFollowers();
+        assertThatTheOthersStopUntilAllAreBack();
+    }
+
+    /** Of the three that have seen the change, one forgets it and one is absent. */
+    @Test
+    void aWitnessOfFourThatIsResumedWithAGatewayUndoesNoCommit() throws IOException {
+        start(4);
+        Path copy = Files.copy(root.resolve("w0"), root.resolve("copy"));
+        cutOff.add(new Address("w2", 1));
+        confirmAChangeThatOnlyTheLeaderKeeps(Set.of(second));
+        nodes.remove(new Address("w0", 1));
+        new WitnessSeat(copy, () -> "", "w0", () -> EntryId.NONE).serve(connect(new Address("w0", 1)));
+        cutOff.add(new Address("w1", 1));
+        cutOff.remove(new Address("w2", 1));
+        reconnectTheFollowers();
+        assertThatTheOthersStopUntilAllAreBack();
+    }
+
+    private void assertThatTheOthersStopUntilAllAreBack() {
         await(
                 "a gateway's reason",
-                () -> List.of(second, third).stream()
+                () -> followers().stream()
                         .map(this::read)
                         .peek(answer -> assertThat(answer).isNotEqualTo("old"))
                         .anyMatch(answer -> answer.contains("have witnessed a change that these gateways lack")));
@@ -156,16 +187,16 @@ final class ResumedGatewayTest {
 
     /** Since the snapshots each witness was replaced in turn, and the newcomers at their places have seen a later entry. */
     @Test
-    @KnownBug(value = "gateway-resumed-from-memory-forgets-commits", failsWith = "the gateways' past")
     void allGatewaysThatAreResumedHearThoseWhoTookTheirWitnessesPlaces() {
         start(3);
         EntryId forgotten = LogEntries.idOf(entryAfter(awaitHeartbeat()));
         cutOff.addAll(living.stream().map(Member::address).toList());
         for (Member worker : living) {
             nodes.remove(worker.address());
-            new WitnessSeat(root.resolve(worker.id() + "-new"), () -> "new").serve(connect(worker.address()));
+            new WitnessSeat(root.resolve(worker.id() + "-new"), () -> "", "new", () -> EntryId.NONE)
+                    .serve(connect(worker.address()));
         }
-        PanelCaller caller = callerOfWitnesses();
+        PanelCaller caller = callerOfWitnesses("");
         caller.enrol(living)
                 .forEach((worker, enrolment) -> caller.record(
                         new Panel.Seat(worker.id(), worker.address(), enrolment.token()), EntryId.NONE, forgotten));
@@ -181,14 +212,23 @@ final class ResumedGatewayTest {
     }
 
     @Test
+    void whatTheNodeAtAVacantSeatHasSeenInAnotherClusterDoesNotCount() {
+        EntryId seen = new EntryId(new LogPosition(9, 9), 9);
+        Panel.Seat seat = new Panel.Seat("w", new Address("w", 1), 1);
+        new WitnessSeat(root.resolve("w"), () -> "theirs", "newcomer", () -> seen).serve(connect(seat.address()));
+        assertThat(callerOfWitnesses("theirs").promise(seat, 0).heardOf()).isEqualTo(seen);
+        assertThat(callerOfWitnesses("ours").promise(seat, 0).heardOf()).isEqualTo(EntryId.NONE);
+    }
+
+    @Test
     void aSickWitnessHandsItsSeatToASpareWorker() {
-        start(4);
+        start(7);
         sick = panelAt(leader).seats().iterator().next().id();
         await(
                 "another panel",
                 () -> panelAt(leader).seats().stream()
                         .noneMatch(seat -> seat.id().equals(sick)));
-        assertThat(panelAt(leader).seats()).hasSize(3);
+        assertThat(panelAt(leader).seats()).hasSize(6);
     }
 
     /** A single seat would not bind, so the change would be confirmed without it, and lost. */
@@ -232,14 +272,14 @@ final class ResumedGatewayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void theOnlyGatewayAnswersOnlyWhatTwoOfThreeJurorsRemember(int workers) throws IOException {
+    @ValueSource(ints = {2, 3, 4})
+    void theOnlyGatewayAnswersOnlyWhatAllButOneOfFewJurorsRemember(int workers) throws IOException {
         Address only = startAlone(workers);
         cutOff.add(new Address("w0", 1));
         put(only, "new");
         long revision = catalogs.get(only).latest().get("key").orElseThrow().revision();
-        for (String worker : List.of("w1", "w2")) {
-            assertThat(Files.readString(root.resolve(worker))).contains("\"revision\":" + revision);
+        for (Member worker : living.subList(1, workers)) {
+            assertThat(Files.readString(root.resolve(worker.id()))).contains("\"revision\":" + revision);
         }
 
         cutOff.add(new Address("w1", 1));
@@ -329,7 +369,7 @@ final class ResumedGatewayTest {
     void aCandidateDoesNotCountUpToTheTermThatTheWitnessesHavePromised() {
         start(3);
         cutOff.addAll(catalogs.keySet());
-        assertThat(callerOfWitnesses().promises(panelAt(second).seats(), 100_000))
+        assertThat(callerOfWitnesses("").promises(panelAt(second).seats(), 100_000))
                 .hasSize(3);
         cutOff.removeAll(List.of(second, third));
 
@@ -366,7 +406,7 @@ final class ResumedGatewayTest {
         admitTheWorkers(only);
         parts.add(catalog.keepWitnesses(() -> living, _ -> true));
         parts.add(catalog::close);
-        await("the jury", () -> Jury.in(catalog.latest()).all().size() == (workerCount == 4 ? 3 : workerCount));
+        await("the jury", () -> Jury.in(catalog.latest()).all().size() == workerCount);
         return only;
     }
 
@@ -382,12 +422,25 @@ final class ResumedGatewayTest {
     }
 
     private void confirmAChangeThatOnlyTheLeaderKeeps() {
-        forgetful = second;
-        cutOff.addAll(List.of(second, third));
+        confirmAChangeThatOnlyTheLeaderKeeps(Set.of(second));
+        reconnectTheFollowers();
+    }
+
+    /** Leaves all gateways cut off. */
+    private void confirmAChangeThatOnlyTheLeaderKeeps(Set<Address> resumed) {
+        forgetful = resumed;
+        cutOff.addAll(followers());
         put(leader, "new");
-        forgetful = null;
+        forgetful = Set.of();
         cutOff.add(leader);
-        cutOff.removeAll(List.of(second, third));
+    }
+
+    private void reconnectTheFollowers() {
+        cutOff.removeAll(followers());
+    }
+
+    private Set<Address> followers() {
+        return Sets.difference(catalogs.keySet(), Set.of(leader));
     }
 
     /** Its clients make it write other entries, and more of them, under the indices that it has forgotten. */
@@ -538,15 +591,21 @@ final class ResumedGatewayTest {
         assertThat(FromFollower.read(answer).last()).isEqualTo(LogEntries.idOf(entry));
     }
 
-    private PanelCaller callerOfWitnesses() {
+    private PanelCaller callerOfWitnesses(String clusterId) {
         return new PanelCaller(
-                connect(TEST), new Whereabouts(), new Incarnations(root.resolve("lives")), Runnable::run);
+                connect(TEST),
+                () -> clusterId,
+                new Whereabouts(),
+                new Incarnations(root.resolve("lives")),
+                Runnable::run);
     }
 
     private void showToTheWitnesses(EntryId entry) {
-        PanelCaller caller = callerOfWitnesses();
+        PanelCaller caller = callerOfWitnesses("");
         for (Panel.Seat seat : panelAt(second).seats()) {
-            assertThat(caller.record(seat, caller.look(seat).last(), entry).last())
+            assertThat(caller.record(seat, caller.promise(seat, 0).witnessed().last(), entry)
+                            .witnessed()
+                            .last())
                     .isEqualTo(entry);
         }
     }
@@ -559,11 +618,16 @@ final class ResumedGatewayTest {
     }
 
     private void start(int workerCount) {
+        start(3, workerCount);
+    }
+
+    private void start(int gatewayCount, int workerCount) {
         living = workers(workerCount);
         for (Member worker : living) {
-            new WitnessSeat(workersDisk.at(root.resolve(worker.id())), worker::id).serve(connect(worker.address()));
+            new WitnessSeat(workersDisk.at(root.resolve(worker.id())), () -> "", worker.id(), () -> EntryId.NONE)
+                    .serve(connect(worker.address()));
         }
-        List<Address> gateways = IntStream.range(0, 3)
+        List<Address> gateways = IntStream.range(0, gatewayCount)
                 .mapToObj(number -> new Address("g" + number, 1))
                 .toList();
         for (Address gateway : gateways) {
@@ -582,7 +646,7 @@ final class ResumedGatewayTest {
                 "the panel",
                 () -> gateways.stream()
                         .map(this::panelAt)
-                        .allMatch(panel -> panel.seats().size() == Math.min(workerCount, 3)
+                        .allMatch(panel -> panel.seats().size() == Math.min(workerCount, 6)
                                 && panel.core().isEmpty()));
         await("a leader", () -> {
             gateways.stream()
@@ -592,8 +656,8 @@ final class ResumedGatewayTest {
                     });
             return leader != null;
         });
-        second = gateways.get((gateways.indexOf(leader) + 1) % 3);
-        third = gateways.get((gateways.indexOf(leader) + 2) % 3);
+        second = gateways.get((gateways.indexOf(leader) + 1) % gatewayCount);
+        third = gateways.get((gateways.indexOf(leader) + 2) % gatewayCount);
     }
 
     private Node connect(Address address) {
@@ -674,7 +738,7 @@ final class ResumedGatewayTest {
             try {
                 if (request.value() instanceof Stamp stamp) {
                     lastStamps.put(address, stamp);
-                    if (peer.address().equals(forgetful) && address.equals(leader)) {
+                    if (forgetful.contains(peer.address()) && address.equals(leader)) {
                         return new RpcMessage<>(
                                 endpoint.responseType().cast(lastStamps.get(peer.address())),
                                 ByteBuffer.wrap(agreeTo(endpoint.name(), request.data())));

@@ -13,10 +13,13 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,7 +36,29 @@ final class JurySimulationTest {
     @Test
     void norDoesItBesideThreeOrFourWorkersAndItServesWithoutOneJurorButNotTwo() {
         assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).runAmongFew()))
-                .containsKeys("resumed under 3 seats of 3", "resumed under 3 seats of 4", "resumed under 5 seats of 5");
+                .containsKeys(
+                        "resumed under 3 seats of 3",
+                        "resumed under 3 seats of 4",
+                        "resumed under 4 seats of 4",
+                        "resumed under 5 seats of 5");
+    }
+
+    @Test
+    void norFromAnOldDiskBesideTwoWorkersIfItsStartHearsBoth() {
+        assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).runBesideTwo(true)))
+                .containsKey("resumed under 2 seats of 2");
+        assertThatThrownBy(
+                        () -> LongStream.range(0, 5000).forEach(seed -> new Schedule(seed, true).runBesideTwo(false)))
+                .hasMessageContaining("lacks the confirmed");
+    }
+
+    @Test
+    void oneOfFourJurorsMayBeResumedWithItButNoneOfThree() {
+        assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).runWithAForgetfulJuror(4)))
+                .containsKey("resumed under 4 seats of 4");
+        assertThatThrownBy(() ->
+                        LongStream.range(0, 5000).forEach(seed -> new Schedule(seed, true).runWithAForgetfulJuror(3)))
+                .hasMessageContaining("lacks the confirmed");
     }
 
     @Test
@@ -58,6 +83,10 @@ final class JurySimulationTest {
         private List<State> history = new ArrayList<>(List.of(State.EMPTY));
         private List<State> snapshot = List.of();
         private State confirmed = State.EMPTY;
+        private final Set<ModelJuror> unheard = new HashSet<>();
+        private Runnable onResume = () -> {};
+        private Predicate<Jury> keeperNames = _ -> true;
+        private boolean losesDisks = true;
         private boolean doubted;
         private long changes;
 
@@ -107,6 +136,32 @@ final class JurySimulationTest {
             return events;
         }
 
+        /** Each resume is a start on an old disk, after which the gateway holds a {@code Hearing}. */
+        Map<String, Integer> runBesideTwo(boolean hearsBoth) {
+            losesDisks = false;
+            onResume = () -> unheard.addAll(workers.subList(0, hearsBoth ? 2 : 0));
+            return runAmong(workers.subList(0, 2));
+        }
+
+        /** The keeper never gets round to shrinking the jury. */
+        Map<String, Integer> runWithAForgetfulJuror(int seats) {
+            workers.forEach(worker -> worker.rack = GATEWAY.rack());
+            keeperNames = jury -> jury.seats().size() == seats;
+            onResume = () -> workers.getFirst().goBackTo(snapshot.getLast());
+            return runAmong(workers.subList(0, seats));
+        }
+
+        private Map<String, Integer> runAmong(List<ModelJuror> few) {
+            workers.forEach(worker -> worker.drains = !few.contains(worker));
+            for (int tick = 0; tick < TICKS; tick++) {
+                strike(anyOf(few), few.getFirst());
+                tick();
+            }
+            heal();
+            serveWithout(List.of(anyOf(few)));
+            return events;
+        }
+
         private void stopWithoutTwoOf(List<ModelJuror> seated) {
             seated.subList(0, 2).forEach(worker -> worker.up = false);
             int answers = events.get("answered");
@@ -139,7 +194,11 @@ final class JurySimulationTest {
                 case 1, 2 -> any.restart();
                 case 3, 4 -> any.syncTicks = random.nextInt(8);
                 case 5 -> frail.diskFails = random.nextBoolean();
-                case 6 -> frail.loseDisk();
+                case 6 -> {
+                    if (losesDisks) {
+                        frail.loseDisk();
+                    }
+                }
                 case 7 -> snapshot = isGuarded() ? List.copyOf(history) : List.of();
                 case 8 -> resume();
                 default -> {}
@@ -164,6 +223,7 @@ final class JurySimulationTest {
                         1,
                         Integer::sum);
                 history = new ArrayList<>(snapshot);
+                onResume.run();
                 for (ModelJuror worker : workers) {
                     worker.restart();
                     worker.up = random.nextInt(3) > 0;
@@ -189,13 +249,13 @@ final class JurySimulationTest {
             JuryRound round = summon(jury);
             history.reversed().stream()
                     .limit(20)
-                    .filter(state -> round.covers(awaitsSyncs ? state.revision() : 0))
+                    .filter(state -> unheard.isEmpty() && round.covers(awaitsSyncs ? state.revision() : 0))
                     .findFirst()
                     .ifPresent(this::answer);
             long since = history.reversed().stream()
                     .takeWhile(state -> state.jury().equals(jury))
                     .count();
-            if (round.covers(history.size() - since)) {
+            if (unheard.isEmpty() && round.covers(history.size() - since)) {
                 keep(jury);
             }
             if (doubted) {
@@ -212,7 +272,7 @@ final class JurySimulationTest {
                             .map(ModelJuror::member)
                             .toList(),
                     member -> workers.stream().noneMatch(worker -> worker.diskFails && worker.id.equals(member.id())));
-            if (!next.equals(jury) && summon(next).isAnswered()) {
+            if (!next.equals(jury) && keeperNames.test(next) && summon(next).isAnswered()) {
                 commit(next);
                 events.merge("named a jury", 1, Integer::sum);
             }
@@ -229,6 +289,7 @@ final class JurySimulationTest {
                 for (Juror juror : jury.all()) {
                     if (worker.up && worker.address.equals(juror.address())) {
                         if (holds(worker.seen)) {
+                            unheard.remove(worker);
                             oaths.put(juror, worker.swearTo(history.getLast()));
                         } else {
                             doubted = true;
@@ -259,6 +320,7 @@ final class JurySimulationTest {
             snapshot = List.of();
             confirmed = State.EMPTY;
             doubted = false;
+            unheard.clear();
             events.merge("recovered", 1, Integer::sum);
         }
     }

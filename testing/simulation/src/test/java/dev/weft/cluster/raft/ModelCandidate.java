@@ -5,7 +5,7 @@ import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
 import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.panel.Quorum;
-import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
 import java.util.Set;
@@ -81,12 +81,15 @@ final class ModelCandidate {
         }
     }
 
-    private void heard(Round round, ModelGateway.Answer answer) {
+    private void heard(Round round, ModelGateway.Said said) {
         ModelLog log = self.memory.log;
-        round.witnessed.put(answer.seat(), answer.witnessed());
-        if (!log.covers(answer.witnessed().last())) {
-            self.world.note(self, "stopped by a witness");
+        Answer answer = said.answer();
+        if (!answer.vacant()) {
+            round.witnessed.put(said.seat(), answer.witnessed());
         }
-        round.words.put(answer.seat(), answer.witnessed().elects(self.memory.term, log) ? Word.AGREES : Word.OBJECTS);
+        if (answer.knowsMore(log::covers)) {
+            self.world.note(self, answer.vacant() ? "stopped by a newcomer" : "stopped by a witness");
+        }
+        round.words.put(said.seat(), answer.wordOn(log, witnessed -> witnessed.elects(self.memory.term, log)));
     }
 }

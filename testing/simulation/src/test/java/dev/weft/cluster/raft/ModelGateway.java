@@ -14,7 +14,7 @@ import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Quorum.Word;
-import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.rejoin.RejoinRule;
 import dev.weft.cluster.raft.rejoin.ReplicaStatus;
 import dev.weft.cluster.raft.rejoin.VoterGate;
@@ -132,7 +132,7 @@ final class ModelGateway extends ModelNode {
     }
 
     /** As {@code Poll}: asks the witnesses for a read at once, and otherwise once there is a majority, and tells whether the quorum is met. */
-    boolean poll(Round round, Quorum quorum, long promise, BiConsumer<Round, Answer> onAnswer) {
+    boolean poll(Round round, Quorum quorum, long promise, BiConsumer<Round, Said> onAnswer) {
         if (quorum.isMet(round.counted, round.words)) {
             return true;
         }
@@ -144,10 +144,8 @@ final class ModelGateway extends ModelNode {
                 ask(
                         round,
                         worker,
-                        () -> worker.answerFor(seat, () -> worker.promise(seat, promise)),
-                        (current, said) -> said.ifPresentOrElse(
-                                witnessed -> onAnswer.accept(current, new Answer(seat, witnessed)),
-                                () -> current.words.put(seat, vacancy())));
+                        () -> worker.answerFor(seat, () -> worker.promise(promise)),
+                        (current, answer) -> onAnswer.accept(current, new Said(seat, answer)));
             }
         } else if (round.witnessesAskedAt >= 0 && memory.clock - round.witnessesAskedAt > PATIENCE) {
             quorum.seats().forEach(seat -> round.words.putIfAbsent(seat, Word.SILENT));
@@ -155,11 +153,7 @@ final class ModelGateway extends ModelNode {
         return false;
     }
 
-    Word vacancy() {
-        return plants(Plant.VACANT_SEATS_ARE_SILENT) ? Word.SILENT : Word.VACANT;
-    }
-
-    record Answer(Seat seat, Witnessed witnessed) {}
+    record Said(Seat seat, Answer answer) {}
 
     void heardOfTerm(long term) {
         if (term > memory.term) {
@@ -280,8 +274,9 @@ final class ModelGateway extends ModelNode {
         List<Panel> panels = RejoinRule.panelsToShow(panels(), memory.ledTerm, last);
         if (plants(Plant.REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE)) {
             panels = panels.stream()
-                    .map(panel ->
-                            panel.seats().isEmpty() ? panel : new Panel(panel.term(), panel.seats(), Set.of(address)))
+                    .map(panel -> panel.seats().isEmpty() || panel.binds()
+                            ? panel
+                            : new Panel(panel.term(), panel.seats(), Set.of(address)))
                     .toList();
         }
         return new ReplicaStatus(

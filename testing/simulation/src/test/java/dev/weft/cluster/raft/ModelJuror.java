@@ -64,6 +64,11 @@ final class ModelJuror extends ModelNode {
         writing = saved;
     }
 
+    void goBackTo(State old) {
+        saved = old;
+        restart();
+    }
+
     void loseDisk() {
         id += "-next";
         saved = State.EMPTY;

@@ -2,6 +2,7 @@ package dev.weft.cluster.raft;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.ModelGateway.Receipt;
 import dev.weft.cluster.raft.ModelLog.Entry;
@@ -14,6 +15,7 @@ import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
@@ -102,31 +104,30 @@ final class ModelLeader {
         List<ModelWorker> well = self.world.workers.stream()
                 .filter(worker -> worker.runs() && worker.side == self.side && !worker.diskFails)
                 .toList();
-        int seatsMin = panels.getFirst()
-                .seatsMinAmong(
-                        self.world.workers.stream().map(ModelWorker::member).toList(), self.world.voters);
-        if (seatsMin == 1 && self.plants(Plant.SIXTH_VOTE_ENDS_WITH_ITS_WORKER)) {
-            seatsMin = 0;
-        }
         List<Member> chosen = Panel.choose(
                 Stream.concat(
                                 well.stream().map(ModelWorker::member),
                                 self.world.gateways.stream().map(ModelGateway::member))
                         .toList(),
                 member -> panels.getFirst().seats().stream()
-                        .anyMatch(seat -> seat.id().equals(member.id())),
-                seatsMin);
+                        .anyMatch(seat -> seat.id().equals(member.id())));
         Set<Seat> seats = well.stream()
                 .filter(worker -> chosen.contains(worker.member()))
                 .map(ModelWorker::seat)
                 .collect(toSet());
-        Panel wanted =
-                Panel.of(self.memory.term, panels.getFirst().fillUp(seats, seatsMin), self.world.voters, present);
-        if (!wanted.isSameAs(panels.getFirst())) {
+        boolean shrinks = self.plants(Plant.PAIR_ENDS_WITH_A_WORKER)
+                ? panels.getFirst().isPair()
+                : self.plants(Plant.SIXTH_VOTE_ENDS_WITH_ITS_WORKER)
+                        && !panels.getFirst().binds();
+        List<Member> members =
+                self.world.workers.stream().map(ModelWorker::member).toList();
+        Set<Seat> filled = shrinks ? seats : panels.getFirst().fillUp(seats, members, self.world.voters);
+        Panel wanted = Panel.of(self.memory.term, filled, self.world.voters, present);
+        if (!wanted.isSameAs(panels.getFirst()) && self.world.keeperNames.test(wanted)) {
             self.world.note(
                     self,
                     "named a panel of %d%s"
-                            .formatted(seats.size(), wanted.core().isEmpty() ? "" : " and a core"));
+                            .formatted(filled.size(), wanted.core().isEmpty() ? "" : " and a core"));
             write(Optional.of(wanted));
         }
     }
@@ -188,6 +189,12 @@ final class ModelLeader {
         return self.memory.leads;
     }
 
+    private boolean goesOnAfter(Answer answer) {
+        long term = answer.witnessed().term();
+        return goesOnAfter(term, answer.heardOf())
+                && goesOnAfter(term, answer.witnessed().last());
+    }
+
     private void confirm() {
         ModelMemory memory = self.memory;
         Quorum quorum = self.quorum(Plant.MAJORITY_COMMITS);
@@ -210,12 +217,15 @@ final class ModelLeader {
                 call(
                         seat,
                         worker,
-                        () -> worker.answerFor(seat, () -> worker.record(seat, known.last(), entry)),
+                        () -> worker.answerFor(seat, () -> worker.record(known.last(), entry)),
                         said -> {
-                            if (said.isEmpty()) {
-                                self.memory.unable.put(seat, self.vacancy());
-                            } else if (goesOnAfter(said.get().term(), said.get().last())) {
-                                self.memory.heard.put(seat, said.get());
+                            if (!goesOnAfter(said)) {
+                                return;
+                            }
+                            if (said.vacant()) {
+                                self.memory.unable.put(seat, said.wordOn(self.memory.log, _ -> false));
+                            } else {
+                                self.memory.heard.put(seat, said.witnessed());
                                 self.memory.unable.remove(seat);
                             }
                         },
@@ -249,6 +259,8 @@ final class ModelLeader {
         started.lastAtStart = self.memory.log.last().index();
         started.worldTime = self.world.now;
         started.readIndex = self.memory.commit;
+        // A read does not wait for a witness that was silent before.
+        Maps.filterValues(self.memory.unable, Word.SILENT::equals).forEach(started.words::put);
         started.confirmedAtStart = self.world.confirmed.size() - 1L;
         for (ModelGateway other : self.others()) {
             self.ask(started, other, () -> Optional.of(other.loyalty()), (round, loyalty) -> {
@@ -262,12 +274,12 @@ final class ModelLeader {
         }
     }
 
-    private void heard(Round round, ModelGateway.Answer answer) {
-        Witnessed witnessed = answer.witnessed();
-        if (goesOnAfter(witnessed.term(), witnessed.last())) {
+    private void heard(Round round, ModelGateway.Said said) {
+        Witnessed witnessed = said.answer().witnessed();
+        if (goesOnAfter(said.answer())) {
             ModelMemory memory = self.memory;
             round.readIndex = Math.max(round.readIndex, witnessed.vouchesUpTo(memory.term, memory.log));
-            round.words.put(answer.seat(), witnessed.upholds(memory.term, memory.log) ? Word.AGREES : Word.OBJECTS);
+            round.words.put(said.seat(), said.answer().wordOn(memory.log, one -> one.upholds(memory.term, memory.log)));
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum.Word;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.raft.rejoin.ReplicaStatus;
 import dev.weft.cluster.raft.rejoin.VoterGate;
@@ -67,7 +68,7 @@ final class ModelMemory {
         final Map<Address, EntryId> votes = new HashMap<>();
         final Map<Seat, Word> words = new HashMap<>();
         final Map<Seat, Witnessed> witnessed = new HashMap<>();
-        final Set<Seat> current = new HashSet<>();
+        final Map<Seat, Answer> answers = new HashMap<>();
         final List<ReplicaStatus> statuses = new ArrayList<>();
         long witnessesAskedAt = -1;
         long promisedTerm;
@@ -96,7 +97,7 @@ final class ModelMemory {
             copy.confirmedAtStart = confirmedAtStart;
             copy.lastAtStart = lastAtStart;
             copy.worldTime = worldTime;
-            copy.current.addAll(current);
+            copy.answers.putAll(answers);
             return copy;
         }
     }

@@ -1,6 +1,5 @@
 package dev.weft.cluster.raft;
 
-import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
 import dev.weft.cluster.raft.panel.Panel;
@@ -10,11 +9,13 @@ import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.raft.rejoin.RejoinRule;
 import dev.weft.cluster.raft.rejoin.RejoinRule.Bound;
+import dev.weft.cluster.raft.rejoin.RejoinRule.Provisional;
+import dev.weft.cluster.raft.rejoin.RejoinRule.Verdict;
 import dev.weft.cluster.raft.rejoin.ReplicaStatus;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The questions of a {@link ModelGateway} that has restarted, as in {@code Rejoiner}. */
 final class ModelRejoiner {
@@ -47,16 +48,25 @@ final class ModelRejoiner {
         memory.round = Optional.empty();
         ReplicaStatus own = round.statuses.getFirst();
         List<ReplicaStatus> answers = round.statuses.subList(1, round.statuses.size());
+        Verdict verdict = RejoinRule.decide(own, answers, false);
         if (round.purpose == Purpose.ASK_WITNESSES) {
-            heardWitnesses(round, own, answers);
+            if (!(verdict instanceof Provisional provisional)) {
+                heardWitnesses(round, own, answers);
+            } else if (provisional.after(round.answers) instanceof Bound bound) {
+                learn(bound, "rejoined after hearing a pair");
+            }
             return;
         }
         boolean everyoneAnswered = answers.size() == self.others().size();
         if (round.startedAt < EARLIER_ELECTIONS_OVER && !everyoneAnswered) {
             return;
         }
-        if (RejoinRule.decide(own, answers, false) instanceof Bound bound) {
+        if (verdict instanceof Bound bound) {
             learn(bound, "rejoined");
+        } else if (verdict instanceof Provisional provisional && self.plants(Plant.COLD_START_HEARS_NO_PAIR)) {
+            learn(provisional.bound(), "rejoined");
+        } else if (verdict instanceof Provisional provisional && !memory.mayBeForced) {
+            ask(provisional.seats(), round.statuses, 0);
         } else if (memory.mayBeForced) {
             if (answers.size() == self.others().stream().filter(ModelNode::runs).count()
                     && RejoinRule.decide(own, answers, true) instanceof Bound bound) {
@@ -68,34 +78,30 @@ final class ModelRejoiner {
     }
 
     private void askWitnesses(List<ReplicaStatus> statuses, long term) {
+        List<Panel> panels = RejoinRule.panelsToHear(statuses.getFirst(), statuses.subList(1, statuses.size()));
+        ask(new Quorum(self.world.voters, panels).seats(), statuses, term);
+    }
+
+    private void ask(Set<Seat> seats, List<ReplicaStatus> statuses, long term) {
         Round started = self.begin(Purpose.ASK_WITNESSES);
         started.statuses.addAll(statuses);
         started.promisedTerm = term;
-        List<Panel> panels = RejoinRule.panelsToHear(statuses.getFirst(), statuses.subList(1, statuses.size()));
-        for (Seat seat : ModelGateway.inOrder(new Quorum(self.world.voters, panels).seats())) {
+        for (Seat seat : ModelGateway.inOrder(seats)) {
             ModelWorker worker = self.world.worker(seat);
             if (self.plants(Plant.REJOINS_WITHOUT_HEARING_WITNESSES)) {
-                started.witnessed.put(seat, Witnessed.NOTHING);
-                started.current.add(seat);
+                started.answers.put(seat, Answer.ofSeat(Witnessed.NOTHING, true));
             } else {
                 self.ask(
                         started,
                         worker,
-                        () -> worker.promise(seat, term).map(said -> new Answer(said, worker.current)),
-                        (round, said) -> {
-                            round.witnessed.put(seat, said.witnessed());
-                            if (said.current()) {
-                                round.current.add(seat);
-                            }
-                        });
+                        () -> worker.answerFor(seat, () -> worker.promise(term)),
+                        (round, said) -> round.answers.put(seat, said));
             }
         }
     }
 
     private void heardWitnesses(Round round, ReplicaStatus own, List<ReplicaStatus> answers) {
-        Map<Seat, Answer> heard =
-                Maps.transformEntries(round.witnessed, (seat, said) -> new Answer(said, round.current.contains(seat)));
-        if (RejoinRule.decideByWitnesses(own, answers, heard) instanceof Bound bound) {
+        if (RejoinRule.decideByWitnesses(own, answers, round.answers) instanceof Bound bound) {
             if (round.promisedTerm > 0) {
                 self.memory.witnessesHavePromised = true;
                 learn(new Bound(round.promisedTerm, bound.last(), true), "rejoined by witnesses");

@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
@@ -16,6 +17,7 @@ final class ModelWorker extends ModelNode {
     private Witnessed witnessed = Witnessed.NOTHING;
     private Witnessed onDisk = Witnessed.NOTHING;
     private Witnessed copied = Witnessed.NOTHING;
+    private EntryId heardOf = EntryId.NONE;
     private long copiedToken = token;
     private long startedAt;
     boolean current = true;
@@ -54,6 +56,19 @@ final class ModelWorker extends ModelNode {
         restart(now);
     }
 
+    /** Unlike one that restarts, it does not know that it may have forgotten. */
+    void resumeFromTheCopy() {
+        if (copiedToken == token) {
+            onDisk = copied;
+            witnessed = copied;
+        }
+    }
+
+    /** Whether it has heard of a confirmed entry since it lost its disk, as every worker does that joins. */
+    boolean hasJoined() {
+        return !heardOf.equals(EntryId.NONE);
+    }
+
     void restart(long now) {
         witnessed = onDisk;
         current = plant == Plant.RESTARTED_WITNESS_VOUCHES;
@@ -62,6 +77,7 @@ final class ModelWorker extends ModelNode {
 
     /** @param heardAt when the leader began to make sure of the entry */
     void catchUp(long heardAt, EntryId confirmed) {
+        heardOf = confirmed;
         if (!current && startedAt < heardAt && !diskFails) {
             witnessed = witnessed.record(witnessed.last(), confirmed);
             write(witnessed);
@@ -72,19 +88,25 @@ final class ModelWorker extends ModelNode {
     void loseDisk() {
         witnessed = Witnessed.NOTHING;
         onDisk = Witnessed.NOTHING;
+        heardOf = EntryId.NONE;
         token += plant == Plant.EMPTY_WITNESS_KEEPS_ITS_SEAT ? 0 : 1;
     }
 
-    /** The inner result is empty if the seat is vacant. */
-    @SuppressWarnings("OptionalMapToOptional") // No answer differs from the answer that the seat is vacant.
-    Optional<Optional<Witnessed>> answerFor(Seat seat, Supplier<Optional<Witnessed>> handler) {
-        return seat.token() != token
-                ? Optional.of(Optional.empty())
-                : handler.get().map(Optional::of);
+    Optional<Answer> answerFor(Seat seat, Supplier<Optional<Witnessed>> handler) {
+        if (seat.token() == token) {
+            return handler.get().map(said -> Answer.ofSeat(said, current));
+        }
+        return plant == Plant.VACANT_SEATS_ARE_SILENT ? Optional.empty() : Optional.of(vacancy());
     }
 
-    Optional<Witnessed> promise(Seat seat, long term) {
-        if (seat.token() != token || (diskFails && term > onDisk.term())) {
+    Answer vacancy() {
+        return plant == Plant.VACANT_SEATS_TELL_NOTHING
+                ? Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE)
+                : Answer.ofVacancy(witnessed, heardOf);
+    }
+
+    Optional<Witnessed> promise(long term) {
+        if (diskFails && term > onDisk.term()) {
             return Optional.empty();
         }
         Witnessed before = witnessed;
@@ -96,8 +118,8 @@ final class ModelWorker extends ModelNode {
         return Optional.of(before);
     }
 
-    Optional<Witnessed> record(Seat seat, EntryId replaced, EntryId entry) {
-        if (seat.token() != token || diskFails) {
+    Optional<Witnessed> record(EntryId replaced, EntryId entry) {
+        if (diskFails) {
             return Optional.empty();
         }
         Witnessed before = witnessed;

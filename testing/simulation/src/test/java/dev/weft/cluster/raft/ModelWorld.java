@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The nodes of one schedule, the network between them, and the referee of what they confirm. A tick is about 50 ms. */
@@ -36,6 +37,9 @@ final class ModelWorld {
     double lateRate;
     double writeRate = 0.1;
     double keeperRate = 0.25;
+
+    /** The panels that the keeper gets round to naming. */
+    Predicate<Panel> keeperNames = _ -> true;
 
     /** Whether a leader without a majority steps down. One that was paused answers for a moment before it notices. */
     boolean leadersGiveUp = true;

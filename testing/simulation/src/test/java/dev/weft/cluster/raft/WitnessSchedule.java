@@ -3,6 +3,7 @@ package dev.weft.cluster.raft;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Quorum.Word;
 import java.util.ArrayList;
@@ -38,7 +39,30 @@ final class WitnessSchedule {
         /** Harmless. There are several gateways and three workers or more, of which none drains and only the first loses its disk. */
         MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL,
         /** Harmless. There are five gateways and one or two workers, which do not drain, and one gateway forgets at a time. */
-        RESUMED_BESIDE_A_SIXTH_VOTE
+        RESUMED_BESIDE_A_SIXTH_VOTE,
+        /** Harmless. The same with two workers, where two gateways forget at a time. */
+        TWO_RESUMED_BESIDE_A_PAIR,
+        /** Harmless. There are two workers at first, which keep their disks and do not drain, and no gateway is resumed. */
+        MOST_ON_OLD_DISKS_BESIDE_A_PAIR,
+        /** Harmless. As under a binding panel, but any worker may lose its disk once the last newcomer has joined, and no seat is vacant. */
+        MOST_FORGET_AS_SEATS_ARE_REPLACED,
+        /** Harmless. As under a binding panel, but the first worker is resumed or put back too, and no odd panel gets named. */
+        A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO,
+        A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO;
+
+        boolean letsMostForgetUnderABindingPanel() {
+            return this == MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL
+                    || this == MOST_FORGET_AS_SEATS_ARE_REPLACED
+                    || letsAWitnessForget();
+        }
+
+        boolean letsAWitnessForget() {
+            return this == A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO || this == A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO;
+        }
+
+        boolean resumesAmongFive() {
+            return this == RESUMED_BESIDE_A_SIXTH_VOTE || this == TWO_RESUMED_BESIDE_A_PAIR;
+        }
     }
 
     private enum Fault {
@@ -79,6 +103,12 @@ final class WitnessSchedule {
             case MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL ->
                 new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(3, 3, 4, 5, 7)));
             case RESUMED_BESIDE_A_SIXTH_VOTE -> new ModelWorld(random, plant, 5, pick(List.of(1, 2)));
+            case TWO_RESUMED_BESIDE_A_PAIR -> new ModelWorld(random, plant, 5, 2);
+            case MOST_ON_OLD_DISKS_BESIDE_A_PAIR -> new ModelWorld(random, plant, pick(List.of(3, 3, 5)), 2);
+            case MOST_FORGET_AS_SEATS_ARE_REPLACED, A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO ->
+                new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(3, 3, 5)));
+            case A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO ->
+                new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(4, 4, 6, 8)));
             default ->
                 new ModelWorld(
                         random,
@@ -95,9 +125,16 @@ final class WitnessSchedule {
                 faults.add(fault);
             }
         }
-        if (breach == Breach.MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL
-                || breach == Breach.RESUMED_BESIDE_A_SIXTH_VOTE) {
+        if (breach.letsMostForgetUnderABindingPanel()
+                || breach.resumesAmongFive()
+                || breach == Breach.MOST_ON_OLD_DISKS_BESIDE_A_PAIR) {
             faults.removeIf(fault -> fault == Fault.DRAIN_WORKER);
+        }
+        if (breach == Breach.MOST_FORGET_AS_SEATS_ARE_REPLACED) {
+            faults.addAll(Collections.nCopies(12, Fault.WORKER_LOSES_DISK));
+        }
+        if (breach == Breach.A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO) {
+            world.keeperNames = panel -> panel.seats().size() % 2 == 0;
         }
     }
 
@@ -129,6 +166,7 @@ final class WitnessSchedule {
         }
         world.leadersGiveUp = true;
         world.keeperRate = 0.25;
+        world.keeperNames = _ -> true;
         world.lossRate = 0;
         world.lateRate = 0;
         world.writeRate = 0.1;
@@ -169,14 +207,18 @@ final class WitnessSchedule {
         List<ModelGateway> culprits = new ArrayList<>(world.gateways);
         Collections.shuffle(culprits, random);
         int count = switch (breach) {
-            case MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL -> culprits.size() - random.nextInt(2);
+            case NONE,
+                    WITNESSES_ARE_PUT_BACK_TOO,
+                    RESUMED_WITHOUT_A_BINDING_PANEL,
+                    MOST_GATEWAYS_FORGET,
+                    TWO_RESUMED_BESIDE_A_PAIR -> culprits.size() / 2;
             case RESUMED_BESIDE_A_SIXTH_VOTE -> 1;
-            default -> culprits.size() / 2;
+            default -> culprits.size() - random.nextInt(2);
         };
         culprits.subList(count, culprits.size()).clear();
         double workersReached = pick(List.of(0.5, 0.7, 1.0));
         double forgetRate = pick(List.of(0.2, 0.6));
-        Fault lapse = world.workers.size() < 3 && breach != Breach.RESUMED_BESIDE_A_SIXTH_VOTE
+        Fault lapse = world.workers.size() < 3 && !breach.resumesAmongFive()
                 ? Fault.OLD_DISK
                 : pick(List.of(Fault.RESUME, Fault.RESUME, Fault.OLD_DISK));
         for (long end = world.now + FAULTY_TICKS; world.now < end; ) {
@@ -240,10 +282,11 @@ final class WitnessSchedule {
     }
 
     private boolean lacksTheSixthVote() {
-        return !all(one -> !one.up
-                || one.panels().stream()
-                        .noneMatch(panel -> panel.isSixthVoteBeside(world.voters)
-                                && !panel.hasMajority(seat -> world.worker(seat).up)));
+        return world.gateways.size() == 5
+                && !all(one -> !one.up
+                        || one.panels().stream()
+                                .allMatch(panel -> panel.binds()
+                                        || panel.seats().stream().allMatch(seat -> world.worker(seat).up)));
     }
 
     /** Messages that were under way may still confirm something. */
@@ -254,7 +297,7 @@ final class WitnessSchedule {
         int reads = world.events.get("read");
         world.runUntil(() -> world.now == settled + 2 * PHASE_TICKS_MAX);
         if (world.confirmed.size() > confirmed || world.events.get("read") > reads) {
-            throw new AssertionError("Three of six serve");
+            throw new AssertionError("Three of six serve, or four of seven");
         }
         world.note(world.gateways.getFirst(), "stopped without four of six");
     }
@@ -284,14 +327,23 @@ final class WitnessSchedule {
         ModelLog log = gateway.memory.log;
         Quorum quorum = new Quorum(world.voters, gateway.panels());
         boolean newest = all(other -> log.covers(other.memory.log.lastEntry()));
+        Map<Seat, Word> words = Maps.asMap(quorum.seats(), seat -> {
+            ModelWorker worker = world.worker(seat);
+            if (!worker.seat().equals(seat)) {
+                return worker.vacancy().wordOn(log, _ -> false);
+            }
+            return log.covers(worker.lastSeen()) ? Word.AGREES : Word.OBJECTS;
+        });
+        // A pair that is heard at a start must not object.
+        boolean heardAtAStart =
+                world.gateways.stream().filter(one -> !one.memory.caughtUp()).count() > world.gateways.size() / 2;
         return newest
-                && quorum.isMet(world.voters.all(), Maps.asMap(quorum.seats(), seat -> {
-                    ModelWorker worker = world.worker(seat);
-                    if (!worker.seat().equals(seat)) {
-                        return Word.VACANT;
-                    }
-                    return log.covers(worker.lastSeen()) ? Word.AGREES : Word.OBJECTS;
-                }));
+                && quorum.isMet(world.voters.all(), words)
+                && !(heardAtAStart
+                        && gateway.panels().stream()
+                                .filter(Panel::isPair)
+                                .flatMap(panel -> panel.seats().stream())
+                                .anyMatch(seat -> words.get(seat) == Word.OBJECTS));
     }
 
     private boolean witnessesAgreeOn(ModelGateway gateway) {
@@ -371,16 +423,29 @@ final class WitnessSchedule {
         } else if (fault == Fault.DRAIN_WORKER) {
             worker.draining = !worker.draining;
             world.note(worker, "began or ended a drain");
-        } else if (breach != Breach.MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL
-                || worker.equals(world.workers.getFirst())) {
+        } else if (mayLoseItsDisk(worker)) {
             worker.loseDisk();
             world.note(worker, "lost what it had witnessed");
         }
     }
 
+    private boolean mayLoseItsDisk(ModelWorker worker) {
+        return switch (breach) {
+            case MOST_ON_OLD_DISKS_BESIDE_A_PAIR -> false;
+            case MOST_FORGET_AS_SEATS_ARE_REPLACED ->
+                world.workers.stream().allMatch(ModelWorker::hasJoined)
+                        && new ModelLog(world.confirmed)
+                                .panels(Long.MAX_VALUE).getFirst().seats().stream()
+                                        .allMatch(seat ->
+                                                world.worker(seat).seat().equals(seat));
+            default -> !breach.letsMostForgetUnderABindingPanel() || worker.equals(world.workers.getFirst());
+        };
+    }
+
     private void forget(ModelGateway gateway, Fault drawn) {
         boolean withWitnesses = breach == Breach.WITNESSES_ARE_PUT_BACK_TOO;
-        Fault fault = withWitnesses && drawn == Fault.RESUME ? Fault.OLD_DISK : drawn;
+        boolean resumesNone = withWitnesses || breach == Breach.MOST_ON_OLD_DISKS_BESIDE_A_PAIR;
+        Fault fault = resumesNone && drawn == Fault.RESUME ? Fault.OLD_DISK : drawn;
         List<ModelMemory> taken = snapshots.get(gateway);
         boolean minority = lapses.containsKey(gateway) || lapses.size() < world.gateways.size() / 2;
         // Every gateway has heard of a panel that binds, and none that does not has been named since.
@@ -393,14 +458,15 @@ final class WitnessSchedule {
             case NONE, WITNESSES_ARE_PUT_BACK_TOO -> minority && (bound || fault != Fault.RESUME);
             case RESUMED_WITHOUT_A_BINDING_PANEL -> minority;
             case MOST_GATEWAYS_FORGET -> bound || fault != Fault.RESUME;
+            case TWO_RESUMED_BESIDE_A_PAIR -> minority;
+            case RESUMED_BESIDE_A_SIXTH_VOTE -> lapses.isEmpty() || lapses.containsKey(gateway);
             // Empty disks and those from before the panel are left to Founding and Hearing, which the model lacks.
-            case MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL ->
+            default ->
                 (minority && !mostHaveForgotten)
                         || (fault != Fault.EMPTY_DISK
                                 && taken.stream()
-                                        .allMatch(old -> old.log.panels(old.commit).stream()
-                                                .allMatch(Panel::binds)));
-            case RESUMED_BESIDE_A_SIXTH_VOTE -> lapses.isEmpty() || lapses.containsKey(gateway);
+                                        .flatMap(old -> old.log.panels(old.commit).stream())
+                                        .allMatch(panel -> panel.seats().size() > 1));
         };
         if (taken.isEmpty() || !allowed) {
             return;
@@ -416,6 +482,13 @@ final class WitnessSchedule {
             world.workers.stream()
                     .filter(_ -> random.nextInt(4) > 0)
                     .forEach(worker -> worker.restartOnTheCopy(world.now));
+        }
+        if (breach.letsAWitnessForget()) {
+            ModelWorker first = world.workers.getFirst();
+            first.resumeFromTheCopy();
+            if (random.nextBoolean()) {
+                first.restart(world.now);
+            }
         }
         ModelMemory old = random.nextBoolean() ? taken.getLast() : pick(taken);
         switch (fault) {

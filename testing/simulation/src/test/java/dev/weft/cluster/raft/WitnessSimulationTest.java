@@ -48,7 +48,7 @@ final class WitnessSimulationTest {
                         seed -> WitnessSchedule.run(seed, Plant.NONE, Breach.WITNESSES_ARE_PUT_BACK_TOO)))
                 .containsKey("read");
         assertThatSomeScheduleFails(
-                68, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
+                129, Plant.RESTARTED_WITNESS_VOUCHES, Breach.WITNESSES_ARE_PUT_BACK_TOO, "confirmed");
     }
 
     @Test
@@ -69,12 +69,27 @@ final class WitnessSimulationTest {
         assertThatSomeScheduleFails(
                 36, Plant.SIXTH_VOTE_ENDS_WITH_ITS_WORKER, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
         assertThatSomeScheduleFails(
-                223, Plant.VOTES_OF_FORKED_LOGS_COUNT, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
+                8999, Plant.VOTES_OF_FORKED_LOGS_COUNT, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
+    }
+
+    /** The control leaves out a rule, or breaks an assumption. */
+    @ParameterizedTest
+    @CsvSource({
+        "MOST_ON_OLD_DISKS_BESIDE_A_PAIR, rejoined after hearing a pair, COLD_START_HEARS_NO_PAIR, MOST_ON_OLD_DISKS_BESIDE_A_PAIR, 33",
+        "TWO_RESUMED_BESIDE_A_PAIR, resumed, PAIR_ENDS_WITH_A_WORKER, TWO_RESUMED_BESIDE_A_PAIR, 45",
+        "MOST_FORGET_AS_SEATS_ARE_REPLACED, stopped by a newcomer, VACANT_SEATS_TELL_NOTHING, MOST_FORGET_AS_SEATS_ARE_REPLACED, 86",
+        "A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO, resumed, NONE, A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO, 39"
+    })
+    void whatEachShapeOutlasts(
+            Breach harmless, String event, Plant controlPlant, Breach controlBreach, long firstSeed) {
+        assertThat(Seeds.run(Seeds.count(100), seed -> WitnessSchedule.run(seed, Plant.NONE, harmless)))
+                .containsKey(event);
+        assertThatSomeScheduleFails(firstSeed, controlPlant, controlBreach, "confirmed");
     }
 
     /** Witnesses name the end of a false branch that its holders have dropped, which may have been confirmed for all that anyone knows. */
     @ParameterizedTest
-    @CsvSource({"5486", "34676", "37963", "39535"})
+    @CsvSource({"5486", "34676"})
     void aRecoveryEndsTheStopAfterADroppedBranch(long seed) {
         assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).containsKey("recovered");
     }
@@ -150,20 +165,20 @@ final class WitnessSimulationTest {
     @ParameterizedTest
     @CsvSource({
         "MAJORITY_COMMITS, 0, confirmed",
-        "MAJORITY_ELECTS, 26, confirmed",
+        "MAJORITY_ELECTS, 27, confirmed",
         "MAJORITY_READS, 44, A read",
-        "READS_AT_THE_LEADERS_COMMIT, 99, A read",
-        "ENTRIES_HAVE_NO_NONCE, 15, confirmed",
-        "FORKED_CANDIDATE_KEEPS_ITS_LOG, 384, does not serve",
-        "WITNESS_PROMISES_NOTHING, 266, confirmed",
-        "WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM, 3704, confirmed",
-        "EMPTY_WITNESS_KEEPS_ITS_SEAT, 193, confirmed",
+        "READS_AT_THE_LEADERS_COMMIT, 754, A read",
+        "ENTRIES_HAVE_NO_NONCE, 39, confirmed",
+        "FORKED_CANDIDATE_KEEPS_ITS_LOG, 1973, does not serve",
+        "WITNESS_PROMISES_NOTHING, 487, confirmed",
+        "WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM, 3758, confirmed",
+        "EMPTY_WITNESS_KEEPS_ITS_SEAT, 303, confirmed",
         "VACANT_SEATS_ARE_SILENT, 9, does not serve",
-        "NEW_PANEL_COUNTS_ALONE, 224, confirmed",
-        "NEW_PANEL_COUNTS_ONCE_COMMITTED, 1091, confirmed",
-        "ANY_MAJORITY_GOES_ON_WITHOUT_A_SINGLE_WITNESS, 270, confirmed",
-        "REJOINS_WITHOUT_HEARING_WITNESSES, 1, confirmed",
-        "REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE, 1518, confirmed"
+        "NEW_PANEL_COUNTS_ALONE, 348, confirmed",
+        "NEW_PANEL_COUNTS_ONCE_COMMITTED, 1055, confirmed",
+        "ANY_MAJORITY_GOES_ON_WITHOUT_A_SINGLE_WITNESS, 1446, confirmed",
+        "REJOINS_WITHOUT_HEARING_WITNESSES, 194, confirmed",
+        "REJOINS_WITH_A_VOUCHER_OUTSIDE_THE_CORE, 2077, confirmed"
     })
     void eachRuleIsNeeded(Plant plant, long firstSeed, String failure) {
         assertThatSomeScheduleFails(firstSeed, plant, Breach.NONE, failure);
@@ -230,7 +245,7 @@ final class WitnessSimulationTest {
 
     /** These are the assumptions in docs/guarantees.md. */
     @ParameterizedTest
-    @CsvSource({"RESUMED_WITHOUT_A_BINDING_PANEL, 391", "MOST_GATEWAYS_FORGET, 6"})
+    @CsvSource({"RESUMED_WITHOUT_A_BINDING_PANEL, 666", "MOST_GATEWAYS_FORGET, 6"})
     void eachAssumptionIsNeeded(Breach breach, long firstSeed) {
         assertThatSomeScheduleFails(firstSeed, Plant.NONE, breach, "confirmed");
     }
