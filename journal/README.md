@@ -84,6 +84,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Whole reads](whole-reads.md) | What a deletion in an attached catalog may rest on |
 | [The identity of sources](identity-of-sources.md) | How a model knows what has fed it, whatever is renamed or restored |
 | [Unloading](unloading.md) | The nodes encode the pieces of a file, and the client joins them |
+| [Binding a view once](binding-views.md) | How a view keeps its meaning, whatever becomes of its tables' columns |
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
 | [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |
 | [Security](security.md) | Rights, passwords, certificates, and fuzzing |

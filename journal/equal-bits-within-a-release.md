@@ -20,6 +20,14 @@ A row that changed sides would put trained rows among those that judge the model
 Refusing all of them was the least code, but most have an `id` of a plain type, and nothing changes for those. So `HoldoutSides` refuses only where a side could change: if a column of such a type decides it, or when a copy comes
 whose own side is not that of the first. The stored `exactHashes` stays, as the mark of such a model. The rule on types is cautious, since a `DECIMAL(38, 2)` of small values would have kept its sides; telling that would have kept the old hash alive.
 
+## Mended functions
+
+The switches for old casts, such as `asBeforeFormat4`, have become one mechanism: a mend names its format as `since`, and `EarlierRelease` lets an older version's `TRANSFORM` run without it. We looked for a way to migrate and delete that too, and found none.
+A stored version must predict what it did, from rows that do not exist yet, so no migration can compute its inputs beforehand. To rewrite its `TRANSFORM` would take a second SQL function for each of some fifty mends, which is the same switch in public.
+
+`ChangedResults` seems to restate those marks, and answers another question: whether ordinary values have changed, so that held-out rows may change sides. Most marked mends change only an overflow or a malformed input, and a mark names a Java method, without the types and zones for which it matters.
+Derived from the marks, the refusal to train on would meet every stored model that adds to a date or casts a text to a time, and the `REFIT` that ends it would split their holdouts anew. So it stays.
+
 ## What still knows of format 1
 
 | Where | Why it stays |

@@ -30,7 +30,7 @@ No answer is wrong: the command lists the tables beforehand and asks, and their 
 
 **What an upgrade does not repair.** A deletion in a large Avro file was stored as a position within its part, without the part. It is bit for bit a right deletion of an earlier row, so a repair would have to guess which row to destroy. Likewise a time that ORC stored a second late is a valid time.
 These files lie in the user's storage, where other engines read them and an upgrade should not write. An empty maximum in ORC could be recognised, but only for a text that begins with many times the last character of Unicode, which is no character; we left it.
-A view from before 45dc9e81 has no note of the columns that its sources had. `EarlierViews` gives it those of the upgrade's day, or of the backup, before a source can change. A swap before that day left no trace, and stays.
+A view from before 45dc9e81 has no note of the columns that its sources had. `EarlierViews` [binds it](binding-views.md) to those of the upgrade's day, or of the backup, before a source can change. A swap before that day left no trace, and stays.
 
 **A list of manifests that is cut between unusual blocks.** Avro has no end mark, and Iceberg records neither the list's length nor, for all writers, its entries. Such a list is byte for byte a whole one whose snapshot miscounts its files, and Iceberg's own library miscounts
 ([the proof](bugs/miscounted-snapshot-can-pass-for-a-shortened-one.md)). So a reader must choose whom to wrong. To refuse all would close sound tables that every other engine reads. To be misread, a file must end exactly at a block's marker, from a writer that neither counts its manifests nor ends blocks as Java, Python, Rust and C++ do. Not run.

@@ -232,6 +232,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A view with `p.*` over a table function lost the columns of its input](view-of-a-functions-alias-lost-its-input.md) |  | fixed |
 | WRONG | [A view of a star gave other rows once its table had gained a column](view-of-a-star-changed-its-rows.md) |  | fixed |
 | WRONG | [A view swapped the columns of a table that was rebuilt in another order](view-swapped-the-columns-of-a-rebuilt-table.md) |  | fixed |
+| WRONG | [A view from before format 4 could show other columns once its source had changed](older-views-had-no-note-of-their-sources.md) |  | fixed |
+| WRONG | [A view took the fields of a row by their places in `UNNEST` and `row.*`](view-swapped-the-fields-of-an-unnested-row.md) |  | fixed |
 | WRONG | [A view swapped the columns under a table function's alias](view-swapped-the-columns-under-a-functions-alias.md) |  | fixed |
 | WRONG | [A view showed one field of a row under the name of another, after its table had been replaced](view-swapped-the-fields-of-a-row.md) | D13 | fixed |
 | WRONG | [Some views of `*` gave other rows after a column was added](views-of-a-star-took-a-new-column-for-an-old-one.md) |  | fixed |

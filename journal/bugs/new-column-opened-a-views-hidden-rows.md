@@ -14,3 +14,5 @@
 **Fix.** They stay hidden then too. The bug was seen on a cluster; the test was not run without the fix.
 
 **Cost.** A view of an earlier release or another engine has no note of its sources, and is not protected until it is replaced.
+
+**Since then** [binding a view once](../binding-views.md) has replaced this fix, with its limits and its cost.

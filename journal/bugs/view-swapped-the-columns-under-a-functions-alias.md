@@ -14,3 +14,5 @@
 **Fix.** If a function passes nothing on, its alias takes its whole rows, and the view [is stale once they change](view-swapped-the-columns-of-a-rebuilt-table.md). The script fails without the fix.
 
 **Cost.** None.
+
+**Since then** [binding a view once](../binding-views.md) has replaced this fix, with its limits and its cost.

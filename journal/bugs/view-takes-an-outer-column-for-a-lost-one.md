@@ -14,3 +14,5 @@
 **Fix.** The view's note tells which columns each source has lost. Before a name leaves a scope, `LostColumns` checks whether it meant one of those, also through stars, joins and aliases, and if so calls the view stale. A view that does not name the column goes on working. Both tests fail without the fix.
 
 **Cost.** A view of an earlier release or another engine has no note of its sources, and is not protected until it is replaced.
+
+**Since then** [binding a view once](../binding-views.md) has replaced this fix, with its limits and its cost.

@@ -16,3 +16,5 @@
 **Cost.** A stored view is longer by its sources' column names, and other engines see that comment in an attached catalog. Where the result of a view without a note does not tell, the view behaves as in 377fade0. A row that gains a field has changed its type, and still makes `t.r.*` stale.
 
 The script's new cases were not run without the fix.
+
+**Since then** [binding a view once](../binding-views.md) has replaced this fix, with its limits and its cost.

@@ -61,7 +61,8 @@ CREATE VIEW of_fields AS SELECT * FROM (SELECT DISTINCT points.p.* FROM points);
 CREATE OR REPLACE TABLE points AS SELECT CAST(ROW(1, y) AS row(x integer, y integer)) AS p FROM (VALUES 1, 2) t(y);
 > changed: 2
 SELECT * FROM of_fields;
-> ERROR: line 1:15: View 'weft.answers_views_of_stars.of_fields' is stale or in invalid state: stored view column count (1) does not match column count derived from the view query analysis (2)
+> x
+> 1
 
 -- No part of a view's query sees a new column, whatever its name.
 CREATE TABLE l AS SELECT 1 AS k, 10 AS "a*/";
@@ -118,7 +119,7 @@ TABLE permitted;
 > id
 > 1
 
--- Columns that change places make a view stale only if it takes them by their places.
+-- Columns that change places keep their meaning, also in a view that takes them by their places.
 CREATE TABLE sales AS SELECT 200 AS net, 38 AS tax;
 > changed: 1
 CREATE VIEW by_branch AS SELECT 100 AS net, 19 AS tax UNION ALL SELECT * FROM sales;
@@ -129,13 +130,18 @@ CREATE VIEW by_name AS WITH w AS (SELECT * FROM sales) SELECT r.*, net FROM r, w
 CREATE OR REPLACE TABLE sales AS SELECT tax, net FROM sales;
 > changed: 1
 SELECT * FROM by_branch;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_branch': it is stale, since columns of sales were dropped, renamed or reordered; replace the view
+> net | tax
+> 100 | 19
+> 200 | 38
 SELECT * FROM by_alias;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_alias': it is stale, since columns of sales were dropped, renamed or reordered; replace the view
+> p
+> 200
 SELECT * FROM by_number;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_number': it is stale, since columns of sales were dropped, renamed or reordered; replace the view
+> net
+> 200
 SELECT * FROM by_row;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.by_row': it is stale, since columns of w were dropped, renamed or reordered; replace the view
+> found
+> true
 TABLE by_name;
 > k | b | net
 > 1 | 20 | 200
@@ -163,23 +169,23 @@ CREATE VIEW inner_unused AS SELECT id FROM shops WHERE EXISTS (SELECT * FROM key
 ALTER TABLE keys RENAME COLUMN id TO serial;
 ALTER TABLE keys DROP COLUMN place;
 SELECT * FROM inner_plain;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_plain': it is stale, since keys no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_plain' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 SELECT * FROM inner_deep;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_deep': it is stale, since keys no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_deep' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 SELECT * FROM inner_star;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_star': it is stale, since keys no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_star' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 SELECT * FROM inner_with;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_with': it is stale, since w no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_with' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 SELECT * FROM inner_alias;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_alias': it is stale, since keys no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_alias' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 SELECT * FROM inner_row;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_row': it is stale, since keys no longer has the column place; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_row' is stale: Column 'weft.answers_views_of_stars.keys.place' cannot be resolved; replace the view
 SELECT * FROM inner_join;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_join': it is stale, since keys no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_join' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 SELECT * FROM inner_lateral;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_lateral': it is stale, since keys no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_lateral' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 SELECT * FROM inner_order;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.inner_order': it is stale, since keys no longer has the column id; replace the view
+> ERROR: line 1:15: View 'weft.answers_views_of_stars.inner_order' is stale: Column 'weft.answers_views_of_stars.keys.id' cannot be resolved; replace the view
 TABLE inner_unused;
 > id
 > 1
@@ -193,9 +199,12 @@ CREATE VIEW alias_name AS SELECT e.gross FROM TABLE(exclude_columns(TABLE(loads)
 CREATE OR REPLACE TABLE loads AS SELECT tare, gross, note FROM loads;
 > changed: 1
 SELECT * FROM alias_list;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.alias_list': it is stale, since columns of exclude_columns were dropped, renamed or reordered; replace the view
+> g
+> 1
 SELECT * FROM alias_star;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views_of_stars.alias_star': it is stale, since columns of exclude_columns were dropped, renamed or reordered; replace the view
+> g | t
+> 1 | 2
+> 1 | 2
 TABLE alias_name;
 > gross
 > 1

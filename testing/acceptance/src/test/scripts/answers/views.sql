@@ -32,7 +32,7 @@ SELECT * FROM distinct_growing;
 ALTER TABLE growing DROP COLUMN a;
 ALTER TABLE growing DROP COLUMN d;
 SELECT * FROM of_growing;
-> ERROR: line 1:15: Failed analyzing stored view 'weft.answers_views.of_growing': it is stale, since columns of growing were dropped, renamed or reordered; replace the view
+> ERROR: line 1:15: View 'weft.answers_views.of_growing' is stale: Column 'weft.answers_views.growing.a' cannot be resolved; replace the view
 
 -- The new column plays no part in which rows are equal, nor in what a number in GROUP BY or ORDER BY means.
 CREATE TABLE lefts AS SELECT * FROM (VALUES 1, 2) t(x);

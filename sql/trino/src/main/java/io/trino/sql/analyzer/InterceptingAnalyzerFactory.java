@@ -30,6 +30,10 @@ public abstract class InterceptingAnalyzerFactory extends AnalyzerFactory {
         this.tracer = tracer;
     }
 
+    public StatementAnalyzerFactory statementAnalyzers() {
+        return statementAnalyzers;
+    }
+
     protected abstract Analysis intercept(Session session, Statement statement, Function<Statement, Analysis> analyzer);
 
     @Override

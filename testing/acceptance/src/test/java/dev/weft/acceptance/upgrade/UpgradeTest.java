@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -69,7 +70,7 @@ final class UpgradeTest {
             if (release.equals("377fade0")) {
                 textsBeyondTheirTypeCountAsTheyRead(admin);
             }
-            oldViewsKeepTheirMeaning(admin);
+            oldViewsKeepTheirMeaning(release, admin);
             Await.until("the old spools are freed", () -> spools.stream().noneMatch(Files::exists));
         }
     }
@@ -102,16 +103,27 @@ final class UpgradeTest {
                     anOldTransformTrimsAsItDid(cluster, admin);
                     rowsOfAMovedMidnightDoNotChangeSidesInSilence(cluster, admin);
                 }
-                oldViewsKeepTheirMeaning(admin);
+                oldViewsKeepTheirMeaning(release, admin);
             }
         }
     }
 
-    /** Only a view that knows its table's columns can tell that one is lost, and so does not look for it elsewhere. */
-    private static void oldViewsKeepTheirMeaning(Sql sql) {
+    /** Only a bound view knows in which table to look for a lost column, and so does not look elsewhere. */
+    private static void oldViewsKeepTheirMeaning(String release, Sql sql) {
+        assertThat(sql.value("SELECT view_definition FROM information_schema.views WHERE table_name = 'takings'"))
+                .isEqualTo("SELECT sum(price) total\nFROM\n  shop.orders\n");
+        if (List.of("19a2af73", "377fade0", "45dc9e81").contains(release)) {
+            String all = "SELECT * FROM kinds_view WHERE id = 1";
+            String before = sql.rows(all).toString();
+            String reversed = sql.column("SHOW COLUMNS FROM kinds").reversed().stream()
+                    .map(name -> "\"" + name + "\"")
+                    .collect(Collectors.joining(", "));
+            sql.execute("CREATE OR REPLACE TABLE kinds AS SELECT 0 AS added, %s FROM kinds".formatted(reversed));
+            assertThat(sql.rows(all)).hasToString(before);
+        }
         sql.execute("ALTER TABLE shop.orders RENAME COLUMN price TO cost");
         assertThatThrownBy(() -> sql.run("SELECT * FROM shop.takings"))
-                .hasMessageContaining("shop.orders no longer has the column price");
+                .hasMessageContaining("Column 'weft.shop.orders.price' cannot be resolved");
     }
 
     private void weightsForWholeTimesAreNotPublishedForCutOnes(LocalCluster cluster, Sql sql) {

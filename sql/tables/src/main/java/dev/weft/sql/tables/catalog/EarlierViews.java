@@ -103,7 +103,8 @@ public final class EarlierViews implements Extension, AutoCloseable {
         ConnectorViewDefinition view = viewOf(entry).decoded();
         String user = view.getOwner().or(Rights.of(tables, entry.key())::owner).orElse("admin");
         try {
-            return Optional.of(Objects.requireNonNull(queries).bind(view, user, tables));
+            return Optional.of(Objects.requireNonNull(queries).bind(view, user, tables))
+                    .filter(ViewText::isBound);
         } catch (TrinoException | ClusterException e) {
             LOG.debug(e, "The view %s cannot be bound yet", Tables.nameOf(entry.key()));
             return Optional.empty();

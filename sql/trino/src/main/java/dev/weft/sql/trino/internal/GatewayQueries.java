@@ -23,11 +23,11 @@ import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.guard.RestrictedQueries;
 import dev.weft.sql.trino.mend.ChangedResults;
-import dev.weft.sql.trino.mend.ViewMends;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.plan.FormulasOfColumns;
 import dev.weft.sql.trino.plan.SettingsOfColumns;
 import dev.weft.sql.trino.preempt.CpuLimit;
+import dev.weft.sql.trino.view.ViewBinder;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.client.ClientCapabilities;
@@ -72,7 +72,6 @@ import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.AnalyzerFactory;
 import io.trino.sql.analyzer.CorrelationSupport;
 import io.trino.sql.analyzer.ExpressionAnalyzer;
-import io.trino.sql.analyzer.QueryAnalyses;
 import io.trino.sql.analyzer.QueryExplainerFactory;
 import io.trino.sql.analyzer.QueryType;
 import io.trino.sql.analyzer.Scope;
@@ -158,8 +157,12 @@ public final class GatewayQueries implements InternalQueries {
                         query,
                         token -> sessionOf(view, user, token),
                         open,
-                        (session, parsed) ->
-                                ViewMends.noted(view, parsed, () -> QueryAnalyses.of(parsed, session, analyzers))));
+                        (session, _) -> new ViewBinder(session, analyzers)
+                                .bindEarlier(
+                                        view.getOriginalSql(),
+                                        view.getColumns().stream()
+                                                .map(ConnectorViewDefinition.ViewColumn::getName)
+                                                .toList())));
     }
 
     /** The usual supplier of sessions refuses until the gateway serves. */

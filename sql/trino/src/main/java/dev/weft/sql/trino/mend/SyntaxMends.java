@@ -229,7 +229,7 @@ public final class SyntaxMends {
                     StandardErrorCode.NOT_SUPPORTED,
                     "A view cannot have parameters; write their values into its query");
         }
-        return ViewMends.notingSources(view.getQuery(), () -> original.invoke(task, view, query, parameters, warnings));
+        return ViewMends.creating(task, () -> original.invoke(task, view, query, parameters, warnings));
     }
 
     @Fault(is = "An `UPDATE` that sets a column twice gets an internal error", cure = "It is refused", test = "unusual")

@@ -1,4 +1,4 @@
-package dev.weft.sql.trino.mend;
+package dev.weft.sql.trino.view;
 
 import static java.util.Locale.ENGLISH;
 
@@ -11,9 +11,7 @@ import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.JoinUsing;
 import io.trino.sql.tree.Lateral;
-import io.trino.sql.tree.LongLiteral;
 import io.trino.sql.tree.Node;
-import io.trino.sql.tree.OrderBy;
 import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.Query;
 import io.trino.sql.tree.QuerySpecification;
@@ -36,7 +34,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The former columns of the sources of a view that has no note. Its own columns tell them, for a source whose columns all reach its result. */
-final class DeducedSources implements ViewSources {
+final class DeducedSources {
     /**
      * The way from a view's result to a part of its query.
      *
@@ -131,25 +129,25 @@ final class DeducedSources implements ViewSources {
         return ofAll.subList(place, place + width);
     }
 
-    static Stream<AllColumns> starsOf(QuerySpecification select) {
+    private static Stream<AllColumns> starsOf(QuerySpecification select) {
         return select.getSelect().getSelectItems().stream()
                 .filter(AllColumns.class::isInstance)
                 .map(AllColumns.class::cast);
     }
 
     /** The relations whose columns a query hands on under their own names. */
-    static Stream<Relation> underStars(QuerySpecification select) {
+    private static Stream<Relation> underStars(QuerySpecification select) {
         return starsOf(select).filter(star -> star.getAliases().isEmpty()).flatMap(star -> under(star, select));
     }
 
-    static Stream<Relation> under(AllColumns star, QuerySpecification select) {
+    private static Stream<Relation> under(AllColumns star, QuerySpecification select) {
         return select.getFrom().stream()
                 .flatMap(from ->
                         star.getTarget().map(target -> calledSo(target, from)).orElseGet(() -> Stream.of(from)));
     }
 
     /** The function whose alias a star such as {@code p.*} names. That covers its own columns, and not those that it passes on. */
-    static Optional<Relation> functionCalledBy(AllColumns star, Relation under) {
+    private static Optional<Relation> functionCalledBy(AllColumns star, Relation under) {
         return star.getTarget().isPresent()
                         && under instanceof AliasedRelation aliased
                         && aliased.getRelation() instanceof TableFunctionInvocation function
@@ -166,53 +164,51 @@ final class DeducedSources implements ViewSources {
         return name == null ? Stream.empty() : calledSo(name, from);
     }
 
-    static Stream<Relation> calledSo(QualifiedName name, Relation from) {
+    private static Stream<Relation> calledSo(QualifiedName name, Relation from) {
         return switch (from) {
             case Join join -> Stream.of(join.getLeft(), join.getRight()).flatMap(side -> calledSo(name, side));
             case SampledRelation sample -> calledSo(name, sample.getRelation());
             case AliasedRelation aliased ->
                 Stream.of(from).filter(_ -> name.equals(QualifiedName.of(List.of(aliased.getAlias()))));
-            default -> ViewSources.nameOf(from).filter(own -> own.hasSuffix(name)).map(_ -> from).stream();
+            default -> nameOf(from).filter(own -> own.hasSuffix(name)).map(_ -> from).stream();
         };
     }
 
     /** Whether a star that does not reach the result could change the rows unseen, since its columns are compared or numbered. */
     private boolean comparesUnknownColumns(Node node, boolean isCompared) {
         boolean comparesAStar = node instanceof QuerySpecification select
-                ? (isCompared || compares(select)) && starsOf(select).findAny().isPresent()
+                ? (isCompared || ColumnUses.compares(select))
+                        && starsOf(select).findAny().isPresent()
                 : isCompared && node instanceof Table;
         boolean comparesParts = switch (node) {
             case SetOperation _ -> true;
-            case Query query ->
-                isCompared
-                        || query.getOrderBy().filter(DeducedSources::hasNumber).isPresent();
+            case Query query -> isCompared || ColumnUses.isByNumber(query.getOrderBy());
             default -> isCompared && node instanceof TableSubquery;
         };
         return (comparesAStar && !reached.containsKey(node))
                 || node.getChildren().stream().anyMatch(part -> comparesUnknownColumns(part, comparesParts));
     }
 
-    static boolean hasNumber(OrderBy order) {
-        return order.getSortItems().stream().anyMatch(item -> item.getSortKey() instanceof LongLiteral);
+    /** Only a source has such a name. */
+    static Optional<QualifiedName> nameOf(Node node) {
+        return switch (node) {
+            case Table table -> Optional.of(table.getName());
+            case TableFunctionInvocation call -> Optional.of(call.getName());
+            default -> Optional.empty();
+        };
     }
 
-    static boolean compares(QuerySpecification select) {
-        return select.getSelect().isDistinct()
-                || select.getGroupBy().isPresent()
-                || select.getOrderBy().filter(DeducedSources::hasNumber).isPresent();
-    }
-
-    @Override
-    public boolean knowsPassedColumns(Node function) {
+    /** Whether {@link #formerColumns} can also judge the columns that a table function passes on from its input. */
+    boolean knowsPassedColumns(Node function) {
         return !reachedByAlias.contains(function);
     }
 
-    @Override
-    public List<String> formerColumns(Node source, List<String> present) {
+    /** Those of a source's present columns that it had then. In doubt those are all. */
+    List<String> formerColumns(Node source, List<String> present) {
         if (!(reached.get(source) instanceof Way way)) {
             return present;
         }
-        QualifiedName name = ViewSources.nameOf(source).orElseThrow();
+        QualifiedName name = nameOf(source).orElseThrow();
         if (way.keepsNames()) {
             ofFirstBranches.put(name, present);
             present.stream().filter(column -> !knownAsOld.contains(column)).forEach(knownAsNew::add);

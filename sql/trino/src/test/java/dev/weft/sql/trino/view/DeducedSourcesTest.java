@@ -1,4 +1,4 @@
-package dev.weft.sql.trino.mend;
+package dev.weft.sql.trino.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,7 +43,7 @@ final class DeducedSourcesTest {
         var sources = new DeducedSources(query, List.of(columns.split(" ", -1)));
 
         assertThat(AstUtils.preOrder(query)
-                        .flatMap(node -> ViewSources.nameOf(node)
+                        .flatMap(node -> DeducedSources.nameOf(node)
                                 .map(name -> PRESENT.get(name.toString()))
                                 .map(present -> String.join("", sources.formerColumns(node, present)))
                                 .stream()))

@@ -1,0 +1,53 @@
+# Binding a view once
+
+**The problem.** Trino stores a view's query as it was written, and resolves its stars and names at each read. So every change of a source could change what the view meant, and eleven bugs came from that
+([the first mechanism](bugs/views-still-saw-new-columns.md), [a swap](bugs/view-swapped-the-columns-of-a-rebuilt-table.md), [an opened filter](bugs/view-takes-an-outer-column-for-a-lost-one.md)).
+Format 4 noted each source's columns, hid newer ones by writing the analyzer's private fields, and walked the tree to guess where a lost or moved column would matter. Where it might, the view was stale. Older views [had no note](bugs/older-views-had-no-note-of-their-sources.md).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Expand every star and qualify every name | The plan, and not built. A column of `USING` has no qualifier, and `MATCH_RECOGNIZE` allows none, so both would have stayed open to a new column. Columns without a name, or with the same one, cannot be listed |
+| Read each source through a list of all its columns | Not built. `WITH source AS (SELECT * FROM raw) SELECT id FROM source`, as dbt writes it, would go stale whenever `raw` lost any column. It did not in format 4 |
+| **Read each source through a list of the columns that the view needs** | Built. `FROM t` becomes `FROM (SELECT "weft.s.t".a FROM t "weft.s.t") t`. Every scope is then fixed, so stars, places, `USING`, lambdas and patterns need no rule of their own |
+| Keep the bound query in a field of our own record | Not built. An attached catalog has no such field, and other engines would run the unbound text |
+| **One text: the bound query, and the written one in a comment** | Built. Reading a bound view is Trino's own code, and only the two ways of showing it are mended |
+
+A column is needed if the query names it, or takes it by place, or compares whole rows (`ColumnUses`). Trino's analysis already follows a column through stars to its table, so nothing is guessed. To err there only keeps a column too many.
+
+Four things need more than the list (`BoundQuery`):
+
+- A table that is named with its schema gets an alias, and so does a table function with all that it passes on. Names that used the old ones are rewritten.
+- `row.*` and the `UNNEST` of stored rows take the fields by name. The latter costs a `transform` of the array, which we have not timed.
+- A star is listed where a hidden column has had to be shown.
+- A function's input stays open if it is one table, or `SELECT *` of one, since a model picks its own columns and a `REFIT` may pick others. The list around the function still fixes what the view sees.
+
+The bound text is analysed again before it is stored, and must give the view's columns. These analyses take only the columns of a view beneath, so their cost does not grow with the depth.
+
+## Views that were stored before
+
+`EarlierViews` binds them on a gateway before it serves, and in a restore before the records are in place, against the backup's own tables. It checks no rights, since a view must keep its meaning while its owner lacks one.
+One that cannot be analysed is tried again each minute, first against the catalog as it was at the start. The record keeps its old text for `content()`, so a model's next job does not take the view for a changed source. Identities lie in the rights, which are not touched.
+
+**The wrong guess was that the guessing could go.** `LostColumns`, `WholeRows` and the writes to private fields have. But a view from before format 4 whose table has since gained a column tells only by its own columns what its star stood for, so `DeducedSources` must stay for the migration.
+And we write to no attached catalog unasked, so its unbound views are bound for each read, by the same code. The design review expected to save 400 lines, and the product has grown instead.
+
+## What we measured
+
+On an AMD Zen 5 that others were using.
+
+| Trial | Result |
+|---|---|
+| 76 views of the scripts, made by 45dc9e81, with their tables changed before the upgrade | 73 give what a view made by this build gives. Three whose rows had gained a field were stale before, and stay so |
+| 376 queries of Trino's own tests and of TPC-DS, as views | All could be bound. Of 281 that were also run, 276 gave the same. Three differed in the last digit of a sum, one draws at random, and one is a query that Trino refuses |
+| Analysing a read of `SELECT *` of 1,000 columns, best and median of 40, one run each | 43 and 63 ms, where 45dc9e81 took 31 and 45. With 20 columns we saw no cost |
+
+One test failed that we had not thought of. Forty views of long unions used to overflow the stack in the analyzer, which is reported as nesting. A bound text is deeper to parse, so the overflow came in the parser, which blamed one view. It is now passed on.
+
+## What is left
+
+- A star in a function's input that is more than one table needs all its columns, so the view is stale when one goes. It was not before.
+- A star that must be listed cannot be if it covers a column without a name of its own. `CREATE VIEW` then says so, and a stored view reads as it did until a source changes.
+- A view of another engine has no record of its sources at all, and still follows them.
+- A view from before format 4 that cannot be analysed at the upgrade, as while an attached catalog is down, is unprotected until it can be.

@@ -1,0 +1,381 @@
+package dev.weft.sql.trino.view;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Locale.ENGLISH;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Sets;
+import dev.weft.sql.tables.parquet.StoredType;
+import dev.weft.sql.trino.view.ColumnUses.Mention;
+import dev.weft.sql.trino.view.ColumnUses.Star;
+import dev.weft.sql.trino.view.QueryTokens.Span;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.Type;
+import io.trino.sql.SqlFormatter;
+import io.trino.sql.analyzer.Analysis;
+import io.trino.sql.analyzer.Field;
+import io.trino.sql.tree.AliasedRelation;
+import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.FunctionCall;
+import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.QualifiedName;
+import io.trino.sql.tree.QuerySpecification;
+import io.trino.sql.tree.Relation;
+import io.trino.sql.tree.SingleColumn;
+import io.trino.sql.tree.SubqueryExpression;
+import io.trino.sql.tree.Table;
+import io.trino.sql.tree.TableFunctionInvocation;
+import io.trino.sql.tree.TableSubquery;
+import io.trino.sql.tree.Unnest;
+import io.trino.sql.util.AstUtils;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Rewrites a query so that it reads each source through a list of the columns that it needs, as {@code (SELECT "weft.s.t".a FROM t "weft.s.t") t}.
+ * Every scope then has fixed columns, so each star, name, place and {@code USING} keeps its meaning with no rule of its own. The inner name is
+ * like no other in the query, so a lost column is not looked for further out.
+ */
+final class BoundQuery {
+    /** Where a column is found outside a span, if that is under another name than the query has for it. */
+    private record Move(Span span, String relation, String column) {}
+
+    private record Edit(Span span, Supplier<String> text) {}
+
+    private final Analysis analysis;
+    private final ColumnUses uses;
+    private final QueryTokens tokens;
+    private final String written;
+    private final Set<String> madeUp = new HashSet<>();
+    private final Map<String, String> innerNames = new HashMap<>();
+    private final IdentityHashMap<Node, AliasedRelation> aliases = new IdentityHashMap<>();
+    private final IdentityHashMap<Field, List<Move>> moves = new IdentityHashMap<>();
+    private final List<Edit> edits = new ArrayList<>();
+
+    private BoundQuery(String formatted, Analysis analysis) {
+        this.analysis = analysis;
+        uses = new ColumnUses(analysis);
+        tokens = new QueryTokens(formatted);
+        written = formatted.toLowerCase(ENGLISH);
+        uses.all(AliasedRelation.class).forEach(aliased -> aliases.put(aliased.getRelation(), aliased));
+    }
+
+    /** @param analysis of that very text, and of no view's beneath it */
+    static String of(String formatted, Analysis analysis) {
+        return new BoundQuery(formatted, analysis).rewrite();
+    }
+
+    private String rewrite() {
+        uses.all(Table.class)
+                .filter(table -> uses.isSource(table) && !uses.isOpenInput(table))
+                .forEach(this::enclose);
+        uses.all(TableFunctionInvocation.class).forEach(this::enclose);
+        uses.all(Unnest.class).forEach(this::nameFields);
+        Set<Expression> unnamed = Sets.newIdentityHashSet();
+        uses.all(QuerySpecification.class)
+                .flatMap(select -> select.getSelect().getSelectItems().stream())
+                .forEach(item -> {
+                    if (item instanceof SingleColumn column && column.getAlias().isEmpty()) {
+                        unnamed.add(column.getExpression());
+                    }
+                });
+        uses.mentions().forEach(mention -> follow(mention, unnamed.contains(mention.expression())));
+        uses.stars().forEach(this::expand);
+        // An edit takes in those inside it.
+        edits.stream()
+                .sorted(comparingInt(edit -> edit.span().end() - edit.span().start()))
+                .forEach(edit -> tokens.replace(edit.span(), edit.text().get()));
+        return tokens.text();
+    }
+
+    private void enclose(Table table) {
+        int start = tokens.startOf(table);
+        boolean hasKeyword = tokens.is(start, "TABLE");
+        boolean isArgument = hasKeyword && tokens.is(start + 1, "(");
+        boolean isQuery = hasKeyword && !isArgument;
+        Relation whole = withAlias(table);
+        int nameStart = start + (isArgument ? 2 : isQuery ? 1 : 0);
+        // An argument also has its closing bracket, and an AS before any alias.
+        int extra = !isArgument ? 0 : aliases.containsKey(table) ? 2 : 1;
+        var span = new Span(start, nameStart + QueryTokens.lengthOf(whole) + extra);
+
+        String inner =
+                innerNames.computeIfAbsent(analysis.getRelationName(table).toString(), this::makeUp);
+        List<Field> shown = fieldsOf(whole);
+        List<Field> own = fieldsOf(table).stream()
+                .filter(field -> !field.isHidden() || !hasColumnList(table))
+                .toList();
+        boolean moved =
+                !aliases.containsKey(table) && table.getName().getPrefix().isPresent() && !isQuery;
+        String outer = moved
+                ? makeUp(table.getName().toString())
+                : quote(
+                        aliases.containsKey(table)
+                                ? aliases.get(table).getAlias().getValue()
+                                : table.getName().getSuffix());
+        List<String> columns = new ArrayList<>();
+        for (int i = 0; i < shown.size(); i++) {
+            Field field = shown.get(i);
+            if (isKept(field) && !(isQuery && field.isHidden())) {
+                columns.add(selected(inner, nameOf(own.get(i)), nameOf(field)));
+                if (moved) {
+                    move(field, new Move(span, outer, nameOf(field)));
+                }
+            }
+        }
+        String query =
+                "(SELECT %s FROM %s %s) %s".formatted(listOf(columns), SqlFormatter.formatSql(table), inner, outer);
+        edits.add(new Edit(span, () -> (isArgument ? "TABLE " : isQuery ? "SELECT * FROM " : "") + query));
+    }
+
+    /** A function's own columns and those that it passes on stand under several names of relations, and afterwards under one. */
+    private void enclose(TableFunctionInvocation call) {
+        int start = tokens.startOf(call) - 2;
+        var bare = new Span(start, start + QueryTokens.lengthOf(call));
+        var span = new Span(start, start + QueryTokens.lengthOf(withAlias(call)));
+        int own = analysis.getTableFunctionAnalysis(call).getProperColumnsCount();
+        List<Field> shown = fieldsOf(withAlias(call));
+        List<Field> passed = shown.subList(own, shown.size());
+        String inner = makeUp(call.getName().toString());
+        String outer = makeUp(call.getName().getSuffix());
+        uses.inputsOf(call).filter(TableSubquery.class::isInstance).forEach(this::nameInput);
+
+        List<String> columns = new ArrayList<>();
+        for (int i = 0; i < own; i++) {
+            Field field = shown.get(i);
+            if (isKept(field)) {
+                boolean clashes = passed.stream()
+                        .anyMatch(other -> isKept(other) && nameOf(other).equalsIgnoreCase(nameOf(field)));
+                String name = clashes ? makeUp(field.getName().orElseThrow()) : nameOf(field);
+                columns.add(selected(inner, nameOf(fieldsOf(call).get(i)), name));
+                move(field, new Move(span, outer, name));
+            }
+        }
+        List<Field> kept = passed.stream().filter(this::isKept).toList();
+        List<Field> visible = passed.stream().filter(field -> !field.isHidden()).toList();
+        if (haveOwnNames(visible.stream().map(Field::getName).toList())) {
+            kept.forEach(field -> columns.add(spell(field, start)));
+        } else {
+            // Only a subquery can have such columns, and its star is fixed.
+            columns.add(relationOf(visible.getFirst(), start).orElseThrow() + ".*");
+        }
+        kept.forEach(field -> move(field, new Move(span, outer, nameOf(field))));
+        edits.add(new Edit(
+                span,
+                () -> "(SELECT %s FROM %s %s) %s"
+                        .formatted(listOf(columns), tokens.text(bare), own > 0 ? inner : "", outer)));
+    }
+
+    private void nameInput(Relation subquery) {
+        int start = tokens.startOf(subquery);
+        var span = new Span(start, start + 1 + QueryTokens.lengthOf(subquery));
+        String name = makeUp("input");
+        fieldsOf(subquery).forEach(field -> move(field, new Move(span, name, nameOf(field))));
+        edits.add(new Edit(span, () -> tokens.text(span) + " " + name));
+    }
+
+    /** The fields of a stored row become columns here, and can change as a table's do. */
+    private void nameFields(Unnest unnest) {
+        int start = tokens.startOf(unnest) + 2;
+        for (Expression array : unnest.getExpressions()) {
+            var span = new Span(start, start + QueryTokens.lengthOf(array));
+            start = span.end() + 1;
+            if (analysis.getType(array) instanceof ArrayType type && readsStoredRows(array)) {
+                String row = makeUp("row");
+                namesIn(type.getElementType())
+                        .map(names -> names.stream()
+                                .map(name -> "%s.%s AS %s".formatted(row, name, name))
+                                .collect(joining(", ")))
+                        .ifPresent(fields -> edits.add(new Edit(
+                                span, () -> "transform(%s, %s -> ROW(%s))".formatted(tokens.text(span), row, fields))));
+            }
+        }
+    }
+
+    private boolean readsStoredRows(Expression expression) {
+        Set<Node> parts = Sets.newIdentityHashSet();
+        AstUtils.preOrder(expression).forEach(parts::add);
+        return uses.mentions().stream()
+                .filter(mention -> parts.contains(mention.expression()))
+                .map(Mention::field)
+                .anyMatch(field -> field.getOriginTable().isPresent() && hasRows(field.getType()));
+    }
+
+    private static boolean hasRows(Type type) {
+        return type instanceof RowType || StoredType.parts(type).stream().anyMatch(BoundQuery::hasRows);
+    }
+
+    /** @param namesAColumn whether a query's column takes its name from this mention */
+    private void follow(Mention mention, boolean namesAColumn) {
+        List<Identifier> parts = mention.name();
+        Field field = mention.field();
+        // A star of an outer relation is analysed as mentions that stand nowhere.
+        if (parts.isEmpty() || parts.getFirst().getLocation().isEmpty()) {
+            return;
+        }
+        int start = tokens.startOf(parts.getFirst());
+        moveOf(field, start).ifPresent(move -> {
+            Optional<String> label =
+                    Optional.ofNullable(analysis.getLabel(mention.expression())).flatMap(found -> found);
+            int length = IntStream.iterate(parts.size(), n -> n > 0, n -> n - 1)
+                    .filter(n -> label.isPresent() || field.canResolve(QualifiedName.of(parts.subList(0, n))))
+                    .findFirst()
+                    .orElseThrow();
+            int last = start + 2 * (length - 1);
+            if (length > 1 && label.isEmpty()) {
+                edits.add(new Edit(new Span(start, last - 1), move::relation));
+            }
+            if (!move.column().equals(nameOf(field))) {
+                boolean keepsName = namesAColumn && !(mention.expression() instanceof FunctionCall);
+                edits.add(new Edit(
+                        new Span(last, last + 1), () -> move.column() + (keepsName ? " AS " + nameOf(field) : "")));
+            }
+        });
+    }
+
+    /** Most stars stay, since what lies beneath them is fixed. */
+    private void expand(Star star) {
+        int start = tokens.startOf(star.item());
+        var span = new Span(start, start + QueryTokens.lengthOf(star.item()));
+        List<String> given = star.item().getAliases().stream()
+                .map(alias -> quote(alias.getValue()))
+                .toList();
+        if (star.fields().isEmpty()) {
+            Expression row = star.item().getTarget().orElseThrow();
+            var target = new Span(start, start + QueryTokens.lengthOf(row));
+            namesIn(analysis.getType(row))
+                    .filter(_ -> AstUtils.preOrder(row)
+                            .noneMatch(part -> part instanceof FunctionCall || part instanceof SubqueryExpression))
+                    .ifPresent(names -> edits.add(new Edit(
+                            span,
+                            () -> IntStream.range(0, names.size())
+                                    .mapToObj(i -> "%s.%s AS %s"
+                                            .formatted(
+                                                    tokens.text(target),
+                                                    names.get(i),
+                                                    (given.isEmpty() ? names : given).get(i)))
+                                    .collect(joining(", ")))));
+        } else if (wouldMeanOthers(star, start)) {
+            List<String> columns = IntStream.range(0, star.fields().size())
+                    .filter(i -> uses.isNeeded(star.fields().get(i)))
+                    .mapToObj(i -> spell(star.fields().get(i), start) + " AS "
+                            + (given.isEmpty() ? nameOf(star.fields().get(i)) : given.get(i)))
+                    .toList();
+            edits.add(new Edit(span, () -> listOf(columns)));
+        }
+    }
+
+    /** That is so if its relation has another name now, or a column has, or a hidden column has had to be shown. */
+    private boolean wouldMeanOthers(Star star, int position) {
+        boolean showsHidden = star.select().getFrom().stream()
+                .flatMap(from -> fieldsOf(from).stream())
+                .anyMatch(field -> field.isHidden() && isKept(field));
+        boolean isQualified = star.item().getTarget().isPresent();
+        return showsHidden
+                || star.fields().stream()
+                        .anyMatch(field -> moveOf(field, position)
+                                .filter(move -> isQualified || !move.column().equals(nameOf(field)))
+                                .isPresent())
+                || (isQualified && star.fields().stream().noneMatch(uses::isNeeded));
+    }
+
+    private String spell(Field field, int position) {
+        return relationOf(field, position).map(relation -> relation + ".").orElse("")
+                + moveOf(field, position).map(Move::column).orElse(nameOf(field));
+    }
+
+    private Optional<String> relationOf(Field field, int position) {
+        return moveOf(field, position)
+                .map(Move::relation)
+                .or(() -> field.getRelationAlias()
+                        .map(name ->
+                                name.getParts().stream().map(BoundQuery::quote).collect(joining("."))));
+    }
+
+    /** A function's argument moves a column first, and the function again. */
+    private Optional<Move> moveOf(Field field, int position) {
+        return moves.getOrDefault(field, List.of()).stream()
+                .filter(move -> !move.span().contains(position))
+                .reduce((_, later) -> later);
+    }
+
+    private void move(Field field, Move move) {
+        moves.computeIfAbsent(field, _ -> new ArrayList<>()).add(move);
+    }
+
+    private boolean isKept(Field field) {
+        return field.getName().isPresent() && uses.isNeeded(field);
+    }
+
+    private Relation withAlias(Relation source) {
+        return aliases.containsKey(source) ? aliases.get(source) : source;
+    }
+
+    private boolean hasColumnList(Relation source) {
+        return withAlias(source) instanceof AliasedRelation aliased && aliased.getColumnNames() != null;
+    }
+
+    private List<Field> fieldsOf(Node relation) {
+        return List.copyOf(analysis.getOutputDescriptor(relation).getAllFields());
+    }
+
+    /** A select list cannot be empty. */
+    private String listOf(List<String> columns) {
+        return columns.isEmpty() ? "1 AS " + makeUp("no columns") : String.join(", ", columns);
+    }
+
+    /** A name that the query does not have. */
+    private String makeUp(String wish) {
+        String name = wish;
+        for (int number = 2;
+                written.contains('"' + name.toLowerCase(ENGLISH).replace("\"", "\"\"") + '"')
+                        || quote(name).equals(name)
+                        || !madeUp.add(name.toLowerCase(ENGLISH));
+                number++) {
+            name = wish + " " + number;
+        }
+        return quote(name);
+    }
+
+    private static String selected(String relation, String column, String name) {
+        return relation + "." + column + (name.equals(column) ? "" : " AS " + name);
+    }
+
+    private static Optional<List<String>> namesIn(Type type) {
+        List<Optional<String>> names = type instanceof RowType row
+                ? row.getFields().stream().map(RowType.Field::getName).toList()
+                : List.of(Optional.empty());
+        return Optional.of(names)
+                .filter(BoundQuery::haveOwnNames)
+                .map(all -> all.stream().map(name -> quote(name.orElseThrow())).toList());
+    }
+
+    private static boolean haveOwnNames(Collection<Optional<String>> names) {
+        return names.stream()
+                        .flatMap(Optional::stream)
+                        .map(name -> name.toLowerCase(ENGLISH))
+                        .distinct()
+                        .count()
+                == names.size();
+    }
+
+    /** One without a name gets one that cannot be resolved. */
+    private static String nameOf(Field field) {
+        return quote(field.getName().filter(name -> !name.isEmpty()).orElse("a column without a name"));
+    }
+
+    static String quote(String name) {
+        return SqlFormatter.formatSql(new Identifier(name));
+    }
+}
