@@ -18,8 +18,8 @@ CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT * FROM readings TABLESAMP
 > ERROR: A model's query cannot use TABLESAMPLE: it picks other rows each time, and training takes its own sample anyway
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, arbitrary(value) AS value FROM readings GROUP BY 1;
 > ERROR: A model's query cannot use arbitrary() or any_value(): its result depends on the order in which rows arrive
-CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, max_by(value, id) AS value FROM readings GROUP BY 1;
-> ERROR: A model's query cannot use max_by(): its result depends on the order in which rows arrive; max(ROW(key, value))[2] does not
+CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, skewness(value) AS value FROM readings GROUP BY 1;
+> ERROR: A model's query cannot use skewness(): its result depends on the order in which rows arrive
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, array_agg(value) AS value FROM readings GROUP BY 1;
 > ERROR: A model's query cannot use array_agg(): its result depends on the order in which rows arrive; give it an ORDER BY
 CREATE MODEL rep_bad WITH (label = 'sensor') AS SELECT sensor, approx_percentile(value, 0.5) AS value FROM readings GROUP BY 1;

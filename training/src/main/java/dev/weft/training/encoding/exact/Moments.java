@@ -72,8 +72,14 @@ public final class Moments {
     }
 
     private BigDecimal wideVariance(long divisor) {
-        BigDecimal n = BigDecimal.valueOf(count);
-        BigDecimal scatter = squares.exact().multiply(n).subtract(sum.exact().pow(2));
-        return scatter.divide(n.multiply(BigDecimal.valueOf(divisor)), MathContext.DECIMAL128);
+        return scatter()
+                .divide(BigDecimal.valueOf(count).multiply(BigDecimal.valueOf(divisor)), MathContext.DECIMAL128);
+    }
+
+    /** The variance, times the square of the count. */
+    BigDecimal scatter() {
+        return squares.exact()
+                .multiply(BigDecimal.valueOf(count))
+                .subtract(sum.exact().pow(2));
     }
 }

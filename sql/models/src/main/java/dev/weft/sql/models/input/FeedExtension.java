@@ -4,6 +4,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.models.input.cells.SideFunctions;
 import dev.weft.sql.models.input.exact.DoubleAggregates;
 import dev.weft.sql.models.input.exact.IntervalAggregates;
+import dev.weft.sql.models.input.exact.PairAggregates;
 import dev.weft.sql.models.input.exact.RealAggregates;
 import dev.weft.sql.models.input.exact.SpreadAggregates;
 import dev.weft.sql.models.input.exact.TwinFunctions;
@@ -76,6 +77,7 @@ public final class FeedExtension implements Extension {
                         RealAggregates.class,
                         IntervalAggregates.class,
                         SpreadAggregates.class,
+                        PairAggregates.class,
                         SideFunctions.class,
                         TwinFunctions.class,
                         TwinFunctions.Bits.class,

@@ -29,7 +29,7 @@ import java.util.Set;
  * their exact versions. Any that is not known to be safe is refused.
  */
 record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
-    private static final String EXACT = "exact_";
+    static final String EXACT = "exact_";
 
     private static final Set<String> ARITHMETIC =
             Set.of("sum", "avg", "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
@@ -49,7 +49,14 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
             "checksum",
             "histogram");
 
-    static final Set<String> SAFE_WHEN_ORDERED = Set.of("array_agg", "listagg", "map_agg", "multimap_agg");
+    static final Set<String> SAFE_WHEN_ORDERED =
+            Set.of("array_agg", "listagg", "map_agg", "multimap_agg", "max_by", "min_by");
+
+    /** {@link OrderAggregateResults} breaks their ties. */
+    static final Set<String> BY_KEY = Set.of("max_by", "min_by");
+
+    /** Their exact versions take only doubles, so {@link OrderAggregateResults} puts those in, between casts. */
+    static final Set<String> OF_PAIRS = Set.of("corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept");
 
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
@@ -122,11 +129,13 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
                     EXACT + name,
                     TypeDescriptorProvider.fromTypes(function.signature().getArgumentTypes()));
         }
-        if (ignoresOrder(function) || SAFE_WHEN_ORDERED.contains(name) && ordered) {
+        if (ignoresOrder(function)
+                || BY_KEY.contains(name)
+                || OF_PAIRS.contains(name)
+                || (SAFE_WHEN_ORDERED.contains(name) && ordered)) {
             return function;
         }
         String advice = switch (name) {
-            case "max_by", "min_by" -> "; " + name.substring(0, 3) + "(ROW(key, value))[2] does not";
             case "approx_distinct" -> "; count(DISTINCT value) does not";
             case String _
             when result.equals(NUMBER) && ARITHMETIC.contains(name) -> "; cast its argument to DOUBLE or DECIMAL";
@@ -140,7 +149,7 @@ record MakeAggregatesExact(Metadata metadata) implements PlanOptimizer {
     private static Optional<OrderingScheme> total(
             ResolvedFunction function, Optional<OrderingScheme> order, List<Expression> arguments) {
         String name = function.name().functionName();
-        if (!SAFE_WHEN_ORDERED.contains(name)) {
+        if (!SAFE_WHEN_ORDERED.contains(name) || order.isEmpty()) {
             return order;
         }
         List<Symbol> values = arguments.stream()

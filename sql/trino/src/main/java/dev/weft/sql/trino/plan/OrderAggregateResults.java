@@ -1,6 +1,10 @@
 package dev.weft.sql.trino.plan;
 
+import static io.trino.spi.type.DoubleType.DOUBLE;
+
 import io.trino.metadata.ResolvedFunction;
+import io.trino.spi.type.Type;
+import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.planner.OrderingScheme;
@@ -109,6 +113,11 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
             boolean isExtreme = name.equals("min") || name.equals("max");
             if (hasTwins && isExtreme && call.distinct() && call.arguments().size() > 1) {
                 throw distinctRefused(name + "(DISTINCT value, n)");
+            } else if (MakeAggregatesExact.OF_PAIRS.contains(name)) {
+                results.put(
+                        output, cast(compute(ofDoubles(MakeAggregatesExact.EXACT + name, call), form), output.type()));
+            } else if (MakeAggregatesExact.BY_KEY.contains(name)) {
+                calls.put(output, form.apply(withoutTies(name, call, hasTwins)));
             } else if (name.equals("histogram")) {
                 results.put(output, histogram(call, hasTwins, form));
             } else if (hasTwins && isExtreme) {
@@ -146,6 +155,34 @@ record OrderAggregateResults(Twins twins) implements PlanOptimizer {
                     extra.add(twins.rank(arguments.getFirst(), name.equals("min")))
                             .toSymbolReference());
             return plain(name + "_by", arguments, Optional.empty());
+        }
+
+        /** Among the rows that tie for the key, the call's own ORDER BY decides, or else the values do, as if they were a second key. */
+        private AggregateCall withoutTies(String name, AggregateCall call, boolean hasTwins) {
+            boolean repeatsCount = call.distinct() && call.arguments().size() > 2;
+            if (hasTwins && repeatsCount) {
+                throw distinctRefused(name + "(DISTINCT value, key, n)");
+            }
+            if (call.order().isPresent()) {
+                return hasTwins ? ordered(call) : call;
+            }
+            List<Expression> arguments = new ArrayList<>(call.arguments());
+            arguments.set(
+                    1,
+                    extra.add(twins.thenBy(arguments.get(1), arguments.getFirst()))
+                            .toSymbolReference());
+            return new AggregateCall(twins.resolve(name, arguments), arguments, repeatsCount, Optional.empty());
+        }
+
+        private AggregateCall ofDoubles(String name, AggregateCall call) {
+            List<Expression> arguments = call.arguments().stream()
+                    .<Expression>map(number -> extra.add(cast(number, DOUBLE)).toSymbolReference())
+                    .toList();
+            return new AggregateCall(twins.resolve(name, arguments), arguments, call.distinct(), Optional.empty());
+        }
+
+        private static Expression cast(Expression value, Type type) {
+            return value.type().equals(type) ? value : new Cast(value, type);
         }
 
         private AggregateCall plain(String name, List<Expression> arguments, Optional<OrderingScheme> order) {

@@ -15,6 +15,7 @@ import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.IsNull;
 import io.trino.sql.ir.Row;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -44,6 +45,19 @@ record Twins(Metadata metadata) {
     Expression withTieBreaker(Expression value) {
         Row pair = new Row(List.of(value, tieBreaker(value)));
         return IrExpressions.ifExpression(new IsNull(value), IrExpressions.constantNull(pair.type()), pair);
+    }
+
+    /** A sort key that goes by one value and then by another, of any type. It is NULL if the first is. */
+    Expression thenBy(Expression first, Expression second) {
+        List<Expression> keys = new ArrayList<>(List.of(first));
+        if (second.type().isOrderable()) {
+            keys.add(second);
+        }
+        if (!second.type().isOrderable() || occurIn(second.type())) {
+            keys.add(tieBreaker(second));
+        }
+        Row all = new Row(keys);
+        return IrExpressions.ifExpression(new IsNull(first), IrExpressions.constantNull(all.type()), all);
     }
 
     /** The same value, in a form from which the optimizer can infer nothing. */
