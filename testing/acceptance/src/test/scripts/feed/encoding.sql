@@ -74,8 +74,8 @@ SELECT column_name, count(*) AS inputs, count_if(category LIKE 'z%') AS common F
 -- What cannot be encoded
 CREATE MODEL enc_bad WITH (label = 'size') AS SELECT CAST(ROW(kg) AS ROW(a DOUBLE)) AS nested, size FROM parcels;
 > ERROR: Column 'nested' of type row("a" double) cannot be a feature: cast it to a number, text or an array of either
-CREATE MODEL enc_bad WITH (label = 'size') AS SELECT repeat(REAL '1', CAST(id AS INTEGER)) AS ragged, size FROM parcels WHERE id < 3;
-> ERROR: Column 'ragged' has vectors of different lengths, such as 1 and 2
+CREATE MODEL enc_bad WITH (label = 'size') AS SELECT repeat(REAL '1', 0) AS hollow, size FROM parcels WHERE id < 3;
+> ERROR: Column 'hollow' has a vector of 0 elements; the lengths allowed are 1 to 65536, unless you name it in the option series
 CREATE MODEL enc_bad WITH (label = 'weight') AS SELECT kg, size FROM parcels;
 > ERROR: The model needs a column 'weight', but there are only: kg, size
 CREATE MODEL enc_bad WITH (label = 'size') AS SELECT size FROM parcels;
@@ -97,7 +97,7 @@ SELECT * FROM TABLE(predict('enc_all', TABLE(SELECT *, kg * 2 AS kg FROM parcels
 SELECT * FROM TABLE(predict('enc_all', TABLE(SELECT carrier AS kg, price, carrier, fragile, sent, shocks, tags, contents FROM parcels)));
 > ERROR: The model needs column 'kg' to be a number, not varchar
 SELECT * FROM TABLE(predict('enc_all', TABLE(SELECT kg, price, carrier, fragile, sent, ARRAY[1e0] AS shocks, tags, contents FROM parcels)));
-> ERROR: The model needs vectors of 2 elements in column 'shocks', but one has 1
+> ERROR: The model needs vectors of 2 elements in column 'shocks', but one has 1; if lengths may vary, REFIT it with that column in the option series
 SELECT * FROM TABLE(predict('enc_all', TABLE(parcels), 7));
 > ERROR: Model 'enc_all' has no version 7; the latest is 60, and enc_all.versions lists those that are kept
 SELECT * FROM TABLE(predict('enc_raw', TABLE(parcels)));

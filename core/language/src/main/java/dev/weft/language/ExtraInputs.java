@@ -35,6 +35,14 @@ public record ExtraInputs(List<Keys> keys, List<Group> groups, int nonZeros) {
         }
     }
 
-    /** Neighbouring columns of the encoded features. The text reads the width as the name followed by {@code _width}. */
-    public record Group(String name, int firstColumn, int width) {}
+    /**
+     * Neighbouring columns of the encoded features. The text reads the width as the name followed by {@code _width}.
+     *
+     * @param channels if they are the steps of a series, the columns of one step, which the text reads likewise, as it does {@code _steps}. Otherwise 0
+     */
+    public record Group(String name, int firstColumn, int width, int channels) {
+        public Group(String name, int firstColumn, int width) {
+            this(name, firstColumn, width, 0);
+        }
+    }
 }

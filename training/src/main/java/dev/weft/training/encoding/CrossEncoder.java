@@ -44,7 +44,7 @@ public final class CrossEncoder {
                     double number = page.column(column).numberOrNaN(row);
                     return Double.isFinite(number) ? (long) Math.clamp(number, -NUMBER_MAX, NUMBER_MAX) : MISSING;
                 };
-            case Feature.Moment _, Feature.Vector _, Feature.Bag _ ->
+            case Feature.Moment _, Feature.Vector _, Feature.Bag _, Feature.Series _, Feature.Steps _ ->
                 throw new EncodingException("Column '%s' cannot be crossed".formatted(feature.column()));
         };
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +52,9 @@ public record Encoding(
 
     /** Stands in {@link #inputs} for the rows in which an embedded column is NULL or empty. */
     public static final String NO_KEY = "(no key)";
+
+    /** Stands in {@link #inputs} for the rows in which a column of free text has no word. */
+    public static final String NO_WORDS = "(no words)";
 
     private static final int TERMS_GUESS = 32;
 
@@ -162,6 +166,28 @@ public record Encoding(
                 .toList();
     }
 
+    /** The series, in the order of their steps' inputs. */
+    public List<Feature.Series> series() {
+        return features.stream()
+                .flatMap(feature -> feature instanceof Feature.Series series ? Stream.of(series) : Stream.empty())
+                .sorted(Comparator.comparingInt(Feature.Series::input))
+                .toList();
+    }
+
+    /** The columns that are read as bags of words. */
+    public List<String> texts() {
+        return embedded().stream()
+                .filter(feature -> feature.keyType() == KeyType.WORDS)
+                .map(Feature::column)
+                .toList();
+    }
+
+    /** What makes the dense inputs, in their order: the features, and then the steps of each series. */
+    public List<Feature> fed() {
+        return Stream.concat(features.stream(), series().stream().map(Feature.Series::steps))
+                .toList();
+    }
+
     /** What each sparse input is called. */
     public List<String> keyNames() {
         return Stream.concat(
@@ -190,7 +216,7 @@ public record Encoding(
                 })
                 .sum();
         int terms = Math.max(0, typicalExampleBytes() - bytesWithoutTerms) / Feature.SPOOLED_TERM_BYTES;
-        return Math.min(featureWidth(), Math.max(1, others + terms));
+        return Math.min(widthWithoutSteps(), Math.max(1, others + terms));
     }
 
     /** What a row's vectors take, which is most of any large row. */
@@ -199,11 +225,17 @@ public record Encoding(
                 * features.stream()
                         .mapToLong(feature -> feature instanceof Feature.Vector vector
                                 ? vector.elements().size()
-                                : 0)
+                                : feature instanceof Feature.Series series
+                                        ? 2 * series.steps().width()
+                                        : 0)
                         .sum();
     }
 
     public int featureWidth() {
+        return fed().stream().mapToInt(Feature::width).sum();
+    }
+
+    public int widthWithoutSteps() {
         return features.stream().mapToInt(Feature::width).sum();
     }
 
@@ -282,6 +314,7 @@ public record Encoding(
         embedded()
                 .forEach(feature -> outline.add(
                         "keys " + feature.column() + " " + feature.keyType().describe(feature.bag())));
+        series().forEach(series -> outline.add("steps " + series.column()));
         crosses.forEach(cross -> outline.add("cross " + cross.name()));
         if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
             outline.add("classes " + classes.values());
@@ -291,7 +324,7 @@ public record Encoding(
 
     public List<Input> inputs() {
         List<Input> inputs = new ArrayList<>();
-        for (Feature feature : features) {
+        for (Feature feature : fed()) {
             switch (feature) {
                 case Feature.Numeric(var column, var scaling, boolean flagsNull, var bins) -> {
                     addScaled(inputs, column, Optional.empty(), scaling);
@@ -308,22 +341,19 @@ public record Encoding(
                     }
                     addPlain(inputs, moment.column(), moment.flagsNull() ? List.of(NULL) : List.of());
                 }
-                case Feature.Vector(var column, var elements, var flagged) -> {
-                    for (int element = 0; element < elements.size(); element++) {
-                        addScaled(inputs, column, Optional.of(Integer.toString(element + 1)), elements.get(element));
-                    }
-                    addPlain(
-                            inputs,
-                            column,
-                            flagged.stream()
-                                    .map(element -> (element + 1) + " " + NULL)
-                                    .toList());
-                }
+                case Feature.Vector vector -> addVector(inputs, vector, element -> Integer.toString(element + 1));
+                case Feature.Series series ->
+                    addVector(inputs, series.summaries(), SeriesCells.namesOfSummaries(series.channels())::get);
+                case Feature.Steps steps -> addSteps(inputs, steps);
                 case Feature.Category category -> {
                     addPlain(inputs, category.column(), category.values());
                     addPlain(inputs, category.column(), category.flagsNull() ? List.of(OTHER, NULL) : List.of(OTHER));
                 }
-                case Feature.Embedded embedded -> addPlain(inputs, embedded.column(), List.of(NO_KEY));
+                case Feature.Embedded embedded ->
+                    addPlain(
+                            inputs,
+                            embedded.column(),
+                            List.of(embedded.keyType() == KeyType.WORDS ? NO_WORDS : NO_KEY));
                 case Feature.Bag bag -> {
                     for (int term = 0; term <= bag.terms().size(); term++) {
                         addScaled(
@@ -340,6 +370,35 @@ public record Encoding(
             }
         }
         return inputs;
+    }
+
+    private static void addVector(List<Input> inputs, Feature.Vector vector, IntFunction<String> names) {
+        for (int element = 0; element < vector.elements().size(); element++) {
+            addScaled(
+                    inputs,
+                    vector.column(),
+                    Optional.of(names.apply(element)),
+                    vector.elements().get(element));
+        }
+        addPlain(
+                inputs,
+                vector.column(),
+                vector.flagged().stream()
+                        .map(element -> names.apply(element) + " " + NULL)
+                        .toList());
+    }
+
+    /** Steps are counted back from the last, which is step -1. */
+    private static void addSteps(List<Input> inputs, Feature.Steps steps) {
+        Feature.Series series = steps.series();
+        for (int back = steps.places(); back > 0; back--) {
+            String step = "step -" + back;
+            addVector(
+                    inputs,
+                    series.step(),
+                    channel -> series.channels().get(channel).named(step));
+            addPlain(inputs, steps.column(), List.of(step + " (present)"));
+        }
     }
 
     private static void addScaled(List<Input> inputs, String column, Optional<String> category, Scaling scaling) {

@@ -3,6 +3,7 @@ package dev.weft.training.encoding;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The options of {@code CREATE MODEL} that shape the encoding.
@@ -30,8 +31,28 @@ public record EncodingOptions(
         return inputs.rareKeyRows().orElse(maskRate > 0 ? RARE_KEY_ROWS_DEFAULT : 0);
     }
 
-    /** These options, under which just the given columns are embedded. */
-    public EncodingOptions embeddingOnly(List<String> columns) {
+    /** These options, under which just the given columns are embedded, as a fit has embedded them. */
+    public EncodingOptions embeddingOnly(List<String> columns, Encoding fitted) {
+        List<String> text = fitted.texts().stream().filter(columns::contains).toList();
+        return with(
+                inputs.reading(
+                        columns,
+                        text,
+                        fitted.series().stream().map(Feature::column).toList()),
+                false);
+    }
+
+    /** These options, with more columns that are free text, and more that are series. */
+    public EncodingOptions alsoReading(List<String> text, List<String> series) {
+        return with(
+                inputs.reading(
+                        inputs.embed(),
+                        Stream.concat(inputs.text().stream(), text.stream()).toList(),
+                        Stream.concat(inputs.series().stream(), series.stream()).toList()),
+                embedsWideText);
+    }
+
+    private EncodingOptions with(InputOptions others, boolean embedsUnasked) {
         return new EncodingOptions(
                 label,
                 id,
@@ -40,8 +61,8 @@ public record EncodingOptions(
                 standardizeLabel,
                 extrapolateDates,
                 classWeights,
-                inputs.embedding(columns),
-                false,
+                others,
+                embedsUnasked,
                 sampleWeight,
                 maskRate);
     }

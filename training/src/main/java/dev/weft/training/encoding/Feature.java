@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.weft.language.network.SeriesLayers;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +30,8 @@ import java.util.Optional;
     @Type(Feature.Vector.class),
     @Type(Feature.Category.class),
     @Type(Feature.Bag.class),
-    @Type(Feature.Embedded.class)
+    @Type(Feature.Embedded.class),
+    @Type(Feature.Series.class)
 })
 public sealed interface Feature {
     int SPOOLED_TERM_BYTES = 6;
@@ -41,6 +43,16 @@ public sealed interface Feature {
     /** The share of the training examples in which the column's value is hidden. */
     default double maskRate() {
         return 0;
+    }
+
+    /** A column as this feature reads it. */
+    default Cells view(Cells cells) {
+        return cells;
+    }
+
+    /** Whether it reads arrays of numbers, which a scan fetches only for the rows that it keeps. */
+    default boolean readsVectors() {
+        return false;
     }
 
     /**
@@ -55,6 +67,7 @@ public sealed interface Feature {
             case Bag _ -> 1 + SPOOLED_TERM_BYTES * (int) Math.min(terms, width());
             case Moment _ -> Double.BYTES;
             case Embedded embedded -> 1 + Long.BYTES * (embedded.bag() ? (int) Math.min(terms, 1 << 16) : 1);
+            case Series series -> (width() + series.steps().width()) * Float.BYTES;
             default -> width() * Float.BYTES;
         };
     }
@@ -226,6 +239,11 @@ public sealed interface Feature {
         public int width() {
             return elements.size() + flagged.size();
         }
+
+        @Override
+        public boolean readsVectors() {
+            return true;
+        }
     }
 
     /**
@@ -306,7 +324,7 @@ public sealed interface Feature {
     }
 
     /**
-     * A key or a bag of keys, which is a sparse input of its own. Among the dense inputs it has only one, which is 1 for a
+     * A key, or a bag of keys or of words, which is a sparse input of its own. Among the dense inputs it has only one, which is 1 for a
      * row that has no key. A masked row has the vector of a key that was never met.
      *
      * @param input counts the sparse inputs from 0
@@ -331,6 +349,86 @@ public sealed interface Feature {
         @Override
         public int width() {
             return 1;
+        }
+
+        @Override
+        public Cells view(Cells cells) {
+            return keyType.termsIn(cells);
+        }
+    }
+
+    /**
+     * Readings in their order. Its own inputs are the {@linkplain SeriesCells summaries} of all its steps. A masked series is empty.
+     *
+     * @param input counts the model's series from 0
+     * @param step how the channels of one step are scaled, and which have a flag for their gaps
+     * @param kept so many of the last steps are fed one by one, as its {@link Steps}
+     */
+    record Series(
+            String column,
+            int input,
+            List<SeriesCells.Channel> channels,
+            Vector summaries,
+            Vector step,
+            int kept,
+            double maskRate)
+            implements Feature {
+        public Series {
+            checkArgument(
+                    step.elements().size() == channels.size()
+                            && summaries.elements().size() == SeriesCells.summariesOf(channels.size())
+                            && kept > 0
+                            && kept <= InputOptions.STEPS_MAX,
+                    "%s needs scalings for each channel, and a number of steps",
+                    column);
+        }
+
+        @Override
+        public int width() {
+            return summaries.width();
+        }
+
+        @Override
+        public SeriesCells view(Cells cells) {
+            return new SeriesCells(cells, channels);
+        }
+
+        @Override
+        public boolean readsVectors() {
+            return channels.getFirst().name().isEmpty();
+        }
+
+        public Steps steps() {
+            return new Steps(this);
+        }
+    }
+
+    /**
+     * The last steps of a series, which are fed after all of an encoding's features. A step has its channels, the flags of their gaps,
+     * and a 1. Zeros before the first step pad a series to a fixed number of places.
+     */
+    record Steps(Series series) implements Feature {
+        @Override
+        public String column() {
+            return series.column();
+        }
+
+        public int places() {
+            return SeriesLayers.placesFor(series.kept());
+        }
+
+        public int stepWidth() {
+            return series.step().width() + 1;
+        }
+
+        @Override
+        public int width() {
+            return places() * stepWidth();
+        }
+
+        @Override
+        public double maskRate() {
+            return series.maskRate();
         }
     }
 

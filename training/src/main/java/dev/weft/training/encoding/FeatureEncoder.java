@@ -28,7 +28,7 @@ public final class FeatureEncoder {
     private record Binding(int column, Span inputs, ColumnEncoder encoder) {}
 
     private final List<Binding> bindings = new ArrayList<>();
-    private final List<Integer> columnsOfTexts = new ArrayList<>();
+    private final List<Integer> columnsOfAnySize = new ArrayList<>();
     private final List<Feature.Embedded> embedded;
     private final List<CrossEncoder> crosses;
     private final List<SourceColumn> columns;
@@ -37,14 +37,16 @@ public final class FeatureEncoder {
         check(encoding, columns);
         int offset = 0;
         ToIntFunction<String> positions = SourceColumn.positionsIn(columns);
-        for (Feature feature : encoding.features()) {
+        for (Feature feature : encoding.fed()) {
             bindings.add(new Binding(
                     positions.applyAsInt(feature.column()),
                     Span.of(feature.width()).shift(offset),
                     ColumnEncoder.of(feature)));
             offset += feature.width();
-            if (feature instanceof Feature.Category || feature instanceof Feature.Bag) {
-                columnsOfTexts.add(bindings.getLast().column());
+            if (feature instanceof Feature.Category
+                    || feature instanceof Feature.Bag
+                    || feature instanceof Feature.Series) {
+                columnsOfAnySize.add(bindings.getLast().column());
             }
         }
         embedded = encoding.embedded();
@@ -96,7 +98,7 @@ public final class FeatureEncoder {
     /** The {@link EncodingMemory} that it takes to encode some rows. Their keys are held together, and all else a value at a time. */
     public long heapBytes(RowPage rowPage, int[] rows) {
         long longest = 0;
-        for (int column : columnsOfTexts) {
+        for (int column : columnsOfAnySize) {
             for (int row : rows) {
                 longest = Math.max(longest, rowPage.column(column).heapBytes(row));
             }
@@ -107,7 +109,7 @@ public final class FeatureEncoder {
     private List<Cells> embeddedBags(RowPage rowPage) {
         return embedded.stream()
                 .filter(Feature.Embedded::bag)
-                .map(feature -> rowPage.column(SourceColumn.positionOf(feature.column(), columns)))
+                .map(feature -> feature.view(rowPage.column(SourceColumn.positionOf(feature.column(), columns))))
                 .toList();
     }
 
@@ -121,6 +123,16 @@ public final class FeatureEncoder {
             case Feature.Vector _ -> kind == Kind.VECTOR ? "" : "an array of numbers";
             case Feature.Category _ -> kind == Kind.CATEGORY ? "" : "text or a boolean";
             case Feature.Bag _ -> kind == Kind.BAG ? "" : "an array of text or a map to numbers";
+            case Feature.Series series when series.readsVectors() -> kind == Kind.VECTOR ? "" : "an array of numbers";
+            case Feature.Series series ->
+                kind == Kind.SERIES
+                                && column.fields().size() == series.channels().size()
+                        ? ""
+                        : "an array of rows with %d numbers or times each"
+                                .formatted(series.channels().size());
+            case Feature.Steps _ -> "";
+            case Feature.Embedded embedded
+            when embedded.keyType() == KeyType.WORDS -> KeyType.isText(column) ? "" : "text";
             case Feature.Embedded embedded ->
                 KeyType.of(column).equals(Optional.of(embedded.keyType())) && KeyType.isBag(column) == embedded.bag()
                         ? ""
@@ -155,6 +167,11 @@ public final class FeatureEncoder {
             case Feature.Moment moment ->
                 (cells, row, into, offset) -> moment.expand(cells.numberOrNaN(row), into, offset);
             case Feature.Vector vector -> vectorWriter(vector);
+            case Feature.Series series -> {
+                Writer summaries = vectorWriter(series.summaries());
+                yield (cells, row, into, offset) -> summaries.write(series.view(cells), row, into, offset);
+            }
+            case Feature.Steps steps -> new StepWriter(steps);
             case Feature.Category category -> {
                 CategoryLookup lookup = lookup(category);
                 yield (cells, row, into, offset) -> into[offset + lookup.position(cells, row)] = 1;
@@ -185,8 +202,9 @@ public final class FeatureEncoder {
             } else if (cells.length(row) == values.length) {
                 cells.vector(row, values);
             } else {
-                throw new EncodingException("The model needs vectors of %d elements in column '%s', but one has %d"
-                        .formatted(values.length, vector.column(), cells.length(row)));
+                throw new EncodingException(
+                        "The model needs vectors of %d elements in column '%s', but one has %d; if lengths may vary, REFIT it with that column in the option series"
+                                .formatted(values.length, vector.column(), cells.length(row)));
             }
             for (int element = 0; element < values.length; element++) {
                 into[offset + element] = scalings[element].apply(values[element]);

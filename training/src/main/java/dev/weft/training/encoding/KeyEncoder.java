@@ -24,6 +24,7 @@ public final class KeyEncoder {
     private record Term(long key, double weight) {}
 
     private final boolean bag;
+    private final KeyType type;
     private final Optional<Feature.KeyWeights> scaling;
 
     private long[] keys = new long[1];
@@ -31,6 +32,7 @@ public final class KeyEncoder {
 
     public KeyEncoder(Feature.Embedded feature) {
         bag = feature.bag();
+        type = feature.keyType();
         scaling = feature.weights();
     }
 
@@ -77,7 +79,7 @@ public final class KeyEncoder {
             return 1;
         }
         List<Term> terms = new ArrayList<>();
-        cells.termIds(row, (id, weight) -> terms.add(new Term(keyOf(id), weight)));
+        type.termsIn(cells).termIds(row, (id, weight) -> terms.add(new Term(keyOf(id), weight)));
         // A map's entries come in any order, so they are sorted before the weights of equal keys are added up.
         terms.sort(Comparator.comparingLong(Term::key).thenComparingDouble(Term::weight));
         scaling.ifPresent(scaled -> scale(terms, scaled));

@@ -8,7 +8,9 @@ import java.util.regex.Pattern;
 public enum KeyType {
     WHOLE_NUMBER("tinyint|smallint|integer|bigint", "whole numbers"),
     TEXT("(var)?char(\\(\\d+\\))?", "text"),
-    UUID("uuid", "UUIDs");
+    UUID("uuid", "UUIDs"),
+    /** The {@linkplain WordCells words} of a text. No type tells them from TEXT, but only an option. */
+    WORDS("(var)?char(\\(\\d+\\))?", "words");
 
     private final Pattern scalars;
     private final Pattern bags;
@@ -37,7 +39,16 @@ public enum KeyType {
         return column.kind() == SourceColumn.Kind.BAG || column.kind() == SourceColumn.Kind.VECTOR;
     }
 
+    public static boolean isText(SourceColumn column) {
+        return TEXT.scalars.matcher(column.type()).matches();
+    }
+
+    /** A column of this kind of keys, as one whose terms are those keys. */
+    Cells termsIn(Cells column) {
+        return this == WORDS ? new WordCells(column) : column;
+    }
+
     String describe(boolean bag) {
-        return (bag ? "an array or a map of " : "a column of ") + description;
+        return this == WORDS ? "text" : (bag ? "an array or a map of " : "a column of ") + description;
     }
 }

@@ -62,7 +62,7 @@ public final class LabelEncoder {
         boolean fits = switch (label.kind()) {
             case NUMBER -> true;
             case CATEGORY, DATE -> target instanceof PredictionTarget.Classes;
-            case TIMESTAMP, TIME, VECTOR, BAG, UNSUPPORTED -> false;
+            case TIMESTAMP, TIME, VECTOR, BAG, SERIES, UNSUPPORTED -> false;
         };
         if (!fits) {
             throw new EncodingException(

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /**
  * Makes the {@link RowCounts} of pages of rows. It is not thread-safe.
  *
- * <p>A value is unknown if it is NULL, a number beyond its bounds, a category that has no input of its own, or a bag of only
+ * <p>A value is unknown if it is NULL, a number beyond its bounds, a category that has no input of its own, an empty series, or a bag of only
  * such terms. So is a vector of only such numbers, but a scan does not read most vectors, and so counts none.
  */
 public final class RowCounter {
@@ -92,6 +92,9 @@ public final class RowCounter {
             case Feature.Bag bag -> unknownBags(new HashSet<>(bag.terms()));
             case Feature.Embedded _ -> (cells, _, rows) -> cells.mayHaveNull() ? count(rows, cells::isNull) : 0;
             case Feature.Vector vector -> readsVectors ? unknownVectors(vector.elements()) : (_, _, _) -> 0;
+            case Feature.Series series
+            when readsVectors || !series.readsVectors() -> (cells, _, rows) -> count(rows, series.view(cells)::isNull);
+            case Feature.Series _, Feature.Steps _ -> (_, _, _) -> 0;
         };
     }
 

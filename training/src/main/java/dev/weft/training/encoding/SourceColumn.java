@@ -1,14 +1,24 @@
 package dev.weft.training.encoding;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
-/** A column of a source or of an input to score, with its SQL type and what the encoding makes of that type. */
-public record SourceColumn(String name, String type, Kind kind) {
+/**
+ * A column of a source or of an input to score, with its SQL type and what the encoding makes of that type.
+ *
+ * @param fields of the rows in a series
+ */
+public record SourceColumn(
+        String name,
+        String type,
+        Kind kind,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SourceColumn> fields) {
     public enum Kind {
         NUMBER,
         DATE,
@@ -18,7 +28,17 @@ public record SourceColumn(String name, String type, Kind kind) {
         CATEGORY,
         VECTOR,
         BAG,
+        /** An array of rows of numbers, booleans, dates and times. It is read as a vector of all their fields. */
+        SERIES,
         UNSUPPORTED
+    }
+
+    public SourceColumn {
+        fields = Objects.requireNonNullElse(fields, List.of());
+    }
+
+    public SourceColumn(String name, String type, Kind kind) {
+        this(name, type, kind, List.of());
     }
 
     public boolean isMap() {

@@ -142,7 +142,7 @@ public record StoredRows(RowPage page, long[] copies) {
             }
             case TIMESTAMP, TIME -> out.writeDouble(cells.number(row));
             case CATEGORY -> writeText(cells.text(row), out);
-            case VECTOR -> {
+            case VECTOR, SERIES -> {
                 double[] vector = new double[cells.length(row)];
                 cells.vector(row, vector);
                 out.writeInt(vector.length);
@@ -172,7 +172,7 @@ public record StoredRows(RowPage page, long[] copies) {
             case NUMBER, DATE -> new Value(hash, ids, in.getDouble(), readText(in), null, null);
             case TIMESTAMP, TIME -> new Value(hash, ids, in.getDouble(), null, null, null);
             case CATEGORY -> new Value(hash, ids, Double.NaN, readText(in), null, null);
-            case VECTOR -> {
+            case VECTOR, SERIES -> {
                 double[] vector = new double[lengthIn(in)];
                 Arrays.setAll(vector, isOfReals(column) ? _ -> in.getFloat() : _ -> in.getDouble());
                 yield new Value(hash, ids, Double.NaN, null, vector, null);

@@ -20,7 +20,10 @@ final class InputOptionValues {
             "mask_rate",
             "max_bins",
             "crosses",
-            "rare_key_rows");
+            "rare_key_rows",
+            "text",
+            "series",
+            "max_steps");
 
     private static final int EMBEDDING_SIZE_DEFAULT = 16;
     private static final int EMBEDDING_SIZE_MAX = 4096;
@@ -47,6 +50,7 @@ final class InputOptionValues {
         // user names columns, though the standard network embeds text of over 256 values by itself. Name the columns
         // that are keys or bags of keys. See journal/embeddings.md.
         List<String> embed = values.names("embed").orElse(List.of());
+        List<String> text = values.names("text").orElse(List.of());
         Optional<Integer> size = values.count("embedding_size", EMBEDDING_SIZE_MAX);
         SortedMap<String, List<String>> groups = values.groups("inputs");
         for (String name : groups.keySet()) {
@@ -66,7 +70,7 @@ final class InputOptionValues {
         }
         return new InputOptions(
                 embed,
-                ownProgram || (embed.isEmpty() && crosses.isEmpty())
+                ownProgram || (embed.isEmpty() && text.isEmpty() && crosses.isEmpty())
                         ? size
                         : Optional.of(size.orElse(EMBEDDING_SIZE_DEFAULT)),
                 groups,
@@ -79,7 +83,10 @@ final class InputOptionValues {
                 values.number("mask_rate", rate -> rate >= 0 && rate < 0.5, "at least 0 and below 0.5"),
                 maxBins,
                 crosses,
-                values.whole("rare_key_rows", 0, RARE_KEY_ROWS_MAX));
+                values.whole("rare_key_rows", 0, RARE_KEY_ROWS_MAX),
+                text,
+                values.names("series").orElse(List.of()),
+                values.count("max_steps", InputOptions.STEPS_MAX));
     }
 
     /** A model without hidden layers is meant to be linear, and a program of its own may rely on one input for each number. */
@@ -93,6 +100,13 @@ final class InputOptionValues {
         if (!options.embed().isEmpty()) {
             values.put("embed", options.embed());
         }
+        if (!options.text().isEmpty()) {
+            values.put("text", options.text());
+        }
+        if (!options.series().isEmpty()) {
+            values.put("series", options.series());
+        }
+        options.maxSteps().ifPresent(most -> values.put("max_steps", (long) most));
         options.embeddingSize().ifPresent(size -> values.put("embedding_size", (long) size));
         if (!options.groups().isEmpty()) {
             values.put("inputs", options.groups());

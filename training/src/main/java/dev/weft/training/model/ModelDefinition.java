@@ -1,9 +1,11 @@
 package dev.weft.training.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Maps;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.InputOptions;
 import dev.weft.training.source.SourceQuery;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,16 +49,24 @@ public record ModelDefinition(
     }
 
     /**
-     * This definition with the columns that the encoding has embedded by itself added to the options, and so to the
-     * program.
+     * This definition with the keys, texts and series that the encoding has found by itself added to the options, and so to the program.
      */
     public ModelDefinition fittedTo(Encoding encoding) {
-        List<String> embedded =
-                encoding.embedded().stream().map(Feature::column).toList();
-        if (embedded.size() == options.inputs().embed().size()) {
+        InputOptions given = options.inputs();
+        if (encoding.embedded().size() == given.embed().size()
+                && encoding.series().size() == given.series().size()) {
             return this;
         }
-        return withOption("embed", embedded);
+        return reshaped(columnsNamedBy(encoding));
+    }
+
+    /** The options that say how an encoding reads its columns, as far as it has such columns. */
+    public static Map<String, Object> columnsNamedBy(Encoding encoding) {
+        Map<String, List<String>> columns = Map.of(
+                "embed", encoding.embedded().stream().map(Feature::column).toList(),
+                "text", encoding.texts(),
+                "series", encoding.series().stream().map(Feature::column).toList());
+        return Map.copyOf(Maps.filterValues(columns, names -> !names.isEmpty()));
     }
 
     /** This definition with the default layers for so many rows. A small source overfits a second; see journal/bins-and-rare-keys.md. */

@@ -83,8 +83,16 @@ public record ModelOptions(
             List.of("geometry", "precision"));
 
     /** The options that a refit can change. They say how columns become inputs, and how much each row counts. */
-    private static final List<String> REFITTABLE =
-            List.of("embed", "crosses", "max_categories", "max_terms", "max_bins", "class_weights", "sample_weight");
+    private static final List<String> REFITTABLE = List.of(
+            "embed",
+            "text",
+            "series",
+            "crosses",
+            "max_categories",
+            "max_terms",
+            "max_bins",
+            "class_weights",
+            "sample_weight");
 
     private static final List<String> NAMES = concat(
                     List.of(
@@ -373,6 +381,7 @@ public record ModelOptions(
                 shape.design,
                 optimization.orElseThrow(),
                 new StandardNetwork.Embedding(
-                        inputs.sparseInputs(), inputs.embeddingSize().orElse(0)))));
+                        inputs.sparseInputs(), inputs.embeddingSize().orElse(0)),
+                inputs.series().size())));
     }
 }

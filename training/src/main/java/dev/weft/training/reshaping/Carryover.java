@@ -9,10 +9,16 @@ import java.util.stream.IntStream;
  *
  * @param classes for each class, its earlier position, or {@link #NEW}
  * @param keys the same for each sparse input
+ * @param series and for each series
  */
-record Carryover(Optional<Inputs> inputs, Optional<List<Integer>> classes, Optional<List<Integer>> keys) {
+record Carryover(
+        Optional<Inputs> inputs,
+        Optional<List<Integer>> classes,
+        Optional<List<Integer>> keys,
+        Optional<List<Integer>> series) {
     static final int NEW = -1;
-    static final Carryover UNCHANGED = new Carryover(Optional.empty(), Optional.empty(), Optional.empty());
+    static final Carryover UNCHANGED =
+            new Carryover(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
 
     /** So much of an earlier input. */
     record Term(int input, float factor) {}

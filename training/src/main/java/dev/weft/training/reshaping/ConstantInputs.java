@@ -28,10 +28,17 @@ final class ConstantInputs {
         Feature feature = switch (kept.feature()) {
             case Feature.Numeric was when fitted instanceof Feature.Numeric now -> renewal.number(was, now);
             case Feature.Moment was when fitted instanceof Feature.Moment now -> renewal.moment(was, now, maskRate);
-            case Feature.Vector was
-            when fitted instanceof Feature.Vector now ->
-                new Feature.Vector(
-                        was.column(), renewal.scalings(was.elements(), now.elements()::get, 0), was.flagged());
+            case Feature.Vector was when fitted instanceof Feature.Vector now -> renewal.vector(was, now);
+            case Feature.Series was
+            when fitted instanceof Feature.Series now ->
+                new Feature.Series(
+                        was.column(),
+                        was.input(),
+                        was.channels(),
+                        renewal.vector(was.summaries(), now.summaries()),
+                        was.step(),
+                        was.kept(),
+                        was.maskRate());
             case Feature.Bag was when fitted instanceof Feature.Bag now -> renewal.bag(was, now);
             default -> kept.feature();
         };
@@ -56,6 +63,10 @@ final class ConstantInputs {
         IntStream.range(0, number.width()).forEach(input -> inputs.add(input == 1 ? flag : List.of()));
         changed = true;
         return number;
+    }
+
+    private Feature.Vector vector(Feature.Vector was, Feature.Vector now) {
+        return new Feature.Vector(was.column(), scalings(was.elements(), now.elements()::get, 0), was.flagged());
     }
 
     private Feature moment(Feature.Moment was, Feature.Moment now, double maskRate) {

@@ -50,6 +50,19 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
                     case Feature.Vector was
                     when fitted instanceof Feature.Vector now
                             && was.elements().size() == now.elements().size() -> unchanged;
+                    case Feature.Series was
+                    when fitted instanceof Feature.Series now && keepsItsFilters(was, now) ->
+                        new KeptFeature(
+                                new Feature.Series(
+                                        was.column(),
+                                        now.input(),
+                                        was.channels(),
+                                        was.summaries(),
+                                        was.step(),
+                                        was.kept(),
+                                        now.maskRate()),
+                                unchanged.inputs(),
+                                Optional.empty());
                     case Feature.Embedded was
                     when fitted instanceof Feature.Embedded now
                             && was.keyType().equals(now.keyType())
@@ -72,9 +85,19 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
                 });
     }
 
+    /** The filters have learned nothing of a channel that was held constant. */
+    private static boolean keepsItsFilters(Feature.Series was, Feature.Series now) {
+        return was.channels().equals(now.channels())
+                && Streams.zip(
+                                was.step().elements().stream(),
+                                now.step().elements().stream(),
+                                (kept, found) -> kept.isConstant() && !found.isConstant())
+                        .noneMatch(Boolean::booleanValue);
+    }
+
     /** The new fit's report of the column, made true of this feature. */
     ColumnReport report(ColumnReport found, Feature fitted) {
-        ColumnReport report = found.encodedAs(ColumnReporter.describe(feature), feature.width());
+        ColumnReport report = found.encodedAs(ColumnReporter.describe(feature), ColumnReporter.inputsOf(feature));
         boolean outgrown = !ConstantInputs.renewed(this, fitted, 0).equals(this)
                 || switch (feature) {
                     case Feature.Numeric number ->
@@ -130,7 +153,10 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
             }
             case Feature.Category category -> inputs[category.positionOfOthers()] = 1;
             case Feature.Bag bag -> inputs[bag.width() - 1] = bag.flagsEmpty() ? 1 : 0;
-            case Feature.Embedded _ -> {}
+            case Feature.Series series -> {
+                return standInFor(series.summaries(), first);
+            }
+            case Feature.Embedded _, Feature.Steps _ -> {}
         }
         return IntStream.range(0, inputs.length)
                 .filter(input -> inputs[input] != 0)

@@ -208,7 +208,10 @@ public final class Redefinition implements AutoCloseable {
                     goingOn.name(), seen.name());
         }
         var network = new RefittedNetwork(
-                before, after, version.number(), new Carryover(Optional.empty(), classes, Optional.empty()));
+                before,
+                after,
+                version.number(),
+                new Carryover(Optional.empty(), classes, Optional.empty(), Optional.empty()));
         return commit(
                 new Plan(
                         version,

@@ -61,9 +61,10 @@ public final class Refit {
         target = fitted.target().map(now -> KeptLabel.grown(old.target().orElseThrow(), now));
         changes.putAll(KeptLabel.changes(old.target(), target));
         carryover = new Carryover(
-                new Carryover.Inputs(inputs, standIns).unlessUnchanged(old.featureWidth()),
+                new Carryover.Inputs(inputs, standIns).unlessUnchanged(old.widthWithoutSteps()),
                 target.flatMap(now -> KeptLabel.carryover(old.target().orElseThrow(), now)),
-                Carryover.unlessUnchanged(earlierKeys(), old.keyNames().size()));
+                Carryover.unlessUnchanged(earlierKeys(), old.keyNames().size()),
+                Carryover.unlessUnchanged(earlierSeries(), old.series().size()));
     }
 
     public Encoding encoding() {
@@ -161,6 +162,16 @@ public final class Refit {
                 .filter(key -> !keys.contains(key))
                 .forEach(key -> drop(old.keyNames().get(key)));
         return keys;
+    }
+
+    private List<Integer> earlierSeries() {
+        Map<String, Integer> earlier = new TreeMap<>(ColumnSpelling.ORDER);
+        old.series().stream()
+                .filter(series -> kept.containsKey(series.column()))
+                .forEach(series -> earlier.put(series.column(), series.input()));
+        return fitted.series().stream()
+                .map(series -> earlier.getOrDefault(series.column(), Carryover.NEW))
+                .toList();
     }
 
     private boolean gainsCategories(String column) {

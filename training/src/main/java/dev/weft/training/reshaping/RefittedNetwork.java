@@ -3,6 +3,7 @@ package dev.weft.training.reshaping;
 import com.google.common.primitives.Ints;
 import dev.weft.language.Slot;
 import dev.weft.language.network.Minimization;
+import dev.weft.language.network.SeriesLayers;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
@@ -17,8 +18,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +40,7 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
     @Override
     public boolean rewrites(Slot slot) {
         return (carryover.classes().isPresent() && hasClasses(slot))
+                || !earlierName(slot).equals(Optional.of(slot))
                 || (carryover.inputs().isPresent() && isOfFirstLayer(slot, StandardNetwork.WEIGHTS))
                 || (!dropped().isEmpty() && isOfFirstLayer(slot, StandardNetwork.BIASES))
                 || (carryover.keys().isPresent() && isOfFirstLayer(slot, StandardNetwork.EMBEDDING_WEIGHTS));
@@ -56,6 +60,22 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
     @Override
     public Matrix compute(Slot slot, Rect rect, OldState old, Arena arena) {
         Matrix values = Matrix.allocate(arena, rect.rows().length(), rect.cols().length());
+        Optional<Slot> earlierName = earlierName(slot);
+        if (earlierName.isEmpty()) {
+            // A new series is read by zeros, which get a gradient only if its filters are not zeros too.
+            if (holdsValuesOf(
+                    slot, SeriesLayers.filters(SeriesLayers.seriesOf(slot).orElseThrow()))) {
+                draw(
+                        rect,
+                        _ -> true,
+                        1.0
+                                / Objects.requireNonNull(shapesOf(after).get(slot))
+                                        .cols()
+                                        .length(),
+                        values);
+            }
+            return values;
+        }
         Optional<List<Integer>> classes = carryover.classes().filter(_ -> hasClasses(slot));
         // A new class starts as a faint copy of the first, and so is never the likeliest.
         int[] cols = IntStream.range(rect.cols().from(), rect.cols().to())
@@ -66,7 +86,7 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
                 && shapesOf(before).containsKey(slot);
         add(
                 old,
-                slot,
+                earlierName.get(),
                 row -> {
                     List<Term> terms = termsOf(slot, rect.rows().from() + row);
                     return squares
@@ -78,7 +98,16 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
                 values);
 
         if (holdsValuesOf(slot, StandardNetwork.EMBEDDING_WEIGHTS)) {
-            drawRowsOfNewKeys(slot, rect, values);
+            // New vectors are zero, so their weights add nothing. If those were zero too, neither would ever get a
+            // gradient.
+            draw(
+                    rect,
+                    row -> termsOf(slot, row).isEmpty(),
+                    3.0
+                            / Objects.requireNonNull(shapesOf(after).get(slot))
+                                    .rows()
+                                    .length(),
+                    values);
         } else if (holdsValuesOf(slot, StandardNetwork.BIASES)) {
             if (layerOf(slot) == 1) {
                 var weights = new Slot(
@@ -102,13 +131,22 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
         return List.of(new Term(row, 1));
     }
 
-    /** New vectors are zero, so their weights add nothing. If those were zero too, neither would ever get a gradient. */
-    private void drawRowsOfNewKeys(Slot slot, Rect rect, Matrix values) {
+    /** What a matrix was called in the old state. It is empty for those of a new series. */
+    private Optional<Slot> earlierName(Slot slot) {
+        OptionalInt series = SeriesLayers.seriesOf(slot);
+        if (series.isEmpty() || carryover.series().isEmpty()) {
+            return Optional.of(slot);
+        }
+        int earlier = carryover.series().get().get(series.getAsInt());
+        return earlier == Carryover.NEW ? Optional.empty() : Optional.of(SeriesLayers.renumbered(slot, earlier));
+    }
+
+    /** Fills some rows with uniform numbers. */
+    private void draw(Rect rect, IntPredicate rows, double squareOfLargest, Matrix values) {
         long key = RowHashes.combine(after.options().seed(), version);
-        float scale = (float) Math.sqrt(
-                3.0 / Objects.requireNonNull(shapesOf(after).get(slot)).rows().length());
+        float scale = (float) Math.sqrt(squareOfLargest);
         for (int row = 0; row < values.rows(); row++) {
-            if (termsOf(slot, rect.rows().from() + row).isEmpty()) {
+            if (rows.test(rect.rows().from() + row)) {
                 for (int col = 0; col < values.cols(); col++) {
                     values.set(
                             row,
@@ -196,6 +234,8 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
     }
 
     private static int layerOf(Slot slot) {
-        return slot.indices().isEmpty() ? 1 : slot.indices().getFirst();
+        return SeriesLayers.isOfFilters(slot)
+                ? 0
+                : slot.indices().isEmpty() ? 1 : slot.indices().getFirst();
     }
 }

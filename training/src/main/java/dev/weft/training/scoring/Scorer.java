@@ -191,7 +191,7 @@ public final class Scorer {
     private boolean missesOneOnTrialRows() {
         boolean[] missed = {false};
         try (var workspace = new Workspace(0)) {
-            run(forward(CHUNK_ROWS_MIN), new TrialRows(encoding.features()), workspace, result -> {
+            run(forward(CHUNK_ROWS_MIN), new TrialRows(encoding.fed()), workspace, result -> {
                 double[] values = new double[width];
                 for (int row = 0; row < result.rows(); row++) {
                     copyRow(result, row, values);

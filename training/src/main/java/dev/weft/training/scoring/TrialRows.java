@@ -7,7 +7,7 @@ import dev.weft.training.encoding.RowHashes;
 import java.util.List;
 
 /**
- * Made-up examples, the same everywhere, which have no keys. They keep to what real rows can be, since a program may rely on
+ * Made-up examples, the same everywhere, which have no keys and no series. They keep to what real rows can be, since a program may rely on
  * that: a category has one input that is 1, and numbers that reach the program as they are may be the shares of a whole.
  */
 record TrialRows(List<Feature> columns) implements EncodedInputs {
@@ -34,6 +34,7 @@ record TrialRows(List<Feature> columns) implements EncodedInputs {
                                 number(vector.elements().get(element), RowHashes.combine(random, element));
                     }
                 }
+                case Feature.Series _, Feature.Steps _ -> {}
                 case Feature.Moment moment -> moment.expand(moment.scaling().fill(), inputs, offset);
                 case Feature.Category _, Feature.Bag _, Feature.Embedded _ ->
                     inputs[offset + Math.floorMod(random, feature.width())] = 1;

@@ -1,5 +1,6 @@
 package dev.weft.language.bind;
 
+import dev.weft.language.ExtraInputs;
 import dev.weft.language.Shape;
 import dev.weft.language.Signature;
 import dev.weft.language.bind.BoundExpression.Numeric;
@@ -26,10 +27,15 @@ record VisibleNames(Map<String, Numeric> numbers) {
         numbers.put("batch_size", constant(signature.batchSize(), Type.INTEGER));
         numbers.put("feature_width", constant(signature.featureWidth(), Type.INTEGER));
         numbers.put("label_width", constant(signature.labelWidth(), Type.INTEGER));
-        signature
-                .inputs()
-                .groups()
-                .forEach(group -> numbers.put(group.name() + "_width", constant(group.width(), Type.INTEGER)));
+        for (ExtraInputs.Group group : signature.inputs().groups()) {
+            numbers.put(group.name() + "_width", constant(group.width(), Type.INTEGER));
+            if (group.channels() > 0) {
+                numbers.put(group.name() + "_channels", constant(group.channels(), Type.INTEGER));
+                numbers.put(
+                        group.name() + "_steps",
+                        constant(Math.floorDiv(group.width(), group.channels()), Type.INTEGER));
+            }
+        }
         if (!signature.inputs().keys().isEmpty()) {
             numbers.put("key_space", constant(Shape.KEY_SPACE, Type.INTEGER));
         }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -61,7 +62,12 @@ public final class StandardNetwork {
      */
     public record Embedding(int inputs, int size) {}
 
-    /** @param weighted whether examples count by the weights that the batch carries */
+    /**
+     * The choices that shape a network.
+     *
+     * @param weighted whether examples count by the weights that the batch carries
+     * @param series how many the batch has, each of which gets {@link SeriesLayers}
+     */
     public record Options(
             Task task,
             List<Integer> hidden,
@@ -70,9 +76,23 @@ public final class StandardNetwork {
             boolean weighted,
             NetworkDesign design,
             Optimization optimization,
-            Embedding embedding) {
+            Embedding embedding,
+            int series) {
         public Options {
             hidden = List.copyOf(hidden);
+        }
+
+        /** The options of a network without series. */
+        public Options(
+                Task task,
+                List<Integer> hidden,
+                Activation activation,
+                double dropout,
+                boolean weighted,
+                NetworkDesign design,
+                Optimization optimization,
+                Embedding embedding) {
+            this(task, hidden, activation, dropout, weighted, design, optimization, embedding, 0);
         }
 
         /** The options of a network without sparse inputs. */
@@ -127,7 +147,17 @@ public final class StandardNetwork {
     /** The forward pass with the optimizer written out, so that it needs no options beside it. */
     public static String text(Options options) {
         var keys = Collections.nCopies(options.embedding().inputs(), new ExtraInputs.Keys(Optional.empty(), 1));
-        var anySizes = new Signature(2, 2, 2, 0, Map.of(LEARNING_RATE, 1.0), new ExtraInputs(keys, List.of()));
+        var anySizes = new Signature(
+                2,
+                2,
+                2,
+                0,
+                Map.of(LEARNING_RATE, 1.0),
+                new ExtraInputs(
+                        keys,
+                        IntStream.range(0, options.series())
+                                .mapToObj(SeriesLayers::anyGroup)
+                                .toList()));
         return Minimization.expand(
                 ProgramParser.parse(forwardPass(options)),
                 options.optimization(),
@@ -140,6 +170,7 @@ public final class StandardNetwork {
     private String write() {
         initialState();
         embeddingState();
+        seriesState();
         forward();
         String prediction = switch (options.task()) {
             case CLASSIFICATION -> crossEntropy();
@@ -194,6 +225,16 @@ public final class StandardNetwork {
                         SELECT r, c, m FROM TABLE(random_blocks(%d, %s, stream => 0, scale => sqrt(1e0 / %1$d))))""",
                     embedding.inputs() * embedding.size(),
                     layers > 1 ? options.hidden().getFirst() : "label_width");
+        }
+    }
+
+    private void seriesState() {
+        for (int series = 0; series < options.series(); series++) {
+            trained.addAll(List.of(SeriesLayers.filters(series), SeriesLayers.weights(series)));
+            definitions.add(SeriesLayers.initialState(
+                    series,
+                    layers > 1 ? options.hidden().getFirst().toString() : "label_width",
+                    layers + 2 + 2 * series));
         }
     }
 
@@ -268,16 +309,21 @@ public final class StandardNetwork {
                     SELECT a.r, w.c, sum(matmul(a.m, w.m)) AS m
                     FROM a[i][l-1] a JOIN weights[i-1][l] w ON a.c = w.r GROUP BY a.r, w.c)""");
         List<Integer> blockEnds = design.blockEnds(options.hidden());
-        boolean embeds = options.embedding().inputs() > 0;
-        if (embeds) {
+        List<String> otherInputs = new ArrayList<>();
+        if (options.embedding().inputs() > 0) {
             lookups();
+            otherInputs.add("from_keys[i]");
+        }
+        for (int series = 0; series < options.series(); series++) {
+            definitions.add(SeriesLayers.forward(series));
+            otherInputs.add(SeriesLayers.output(series));
         }
         defineByLayer(
                 "z[i:1...]",
                 layers,
                 layer -> Optional.of(
-                        embeds && layer == 1
-                                ? "weighted[i][l] + from_keys[i] + biases[i-1][l]"
+                        !otherInputs.isEmpty() && layer == 1
+                                ? "weighted[i][l] + %s + biases[i-1][l]".formatted(String.join(" + ", otherInputs))
                                 : blockEnds.contains(layer)
                                         ? "z[i][l-%d] + (weighted[i][l] + biases[i-1][l])"
                                                 .formatted(design.blockLayers())

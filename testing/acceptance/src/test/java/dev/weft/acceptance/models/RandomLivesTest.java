@@ -69,7 +69,9 @@ final class RandomLivesTest {
     void productionGetsWorseOnlyAtAPersonsWord(long seed) {
         random = new Random(seed);
         sql.execute("""
-        CREATE TABLE clean AS SELECT id, sin(id) AS x, cos(3 * id) AS z, IF(sin(id) + 0.3 * sin(7919e0 * id) > 0, 'late', 'punctual') AS fate
+        CREATE TABLE clean AS SELECT id, sin(id) AS x, cos(3 * id) AS z,
+            transform(sequence(0, id %% 5), step -> CAST(ROW(sin(id) + cos(id * step), step %% 2 = 0) AS ROW(heat double, open boolean))) AS readings,
+            format('%%s load from dock %%d', IF(sin(id) > 0, 'slow', 'quick'), id) AS remark, IF(sin(id) + 0.3 * sin(7919e0 * id) > 0, 'late', 'punctual') AS fate
         FROM UNNEST(sequence(1, %d)) t(id)""".formatted(ROWS));
         writeSource(false);
         sql.run("""
@@ -106,7 +108,10 @@ final class RandomLivesTest {
                 step("ALTER MODEL living REFIT", checks);
             }
             case OTHER_TRANSFORM ->
-                step("ALTER MODEL living REFIT TRANSFORM (id, %d - x AS x, z, fate)".formatted(++transforms), checks);
+                step(
+                        "ALTER MODEL living REFIT TRANSFORM (id, %d - x AS x, z, slice(readings, 1, %1$d + 3) AS readings, remark, fate)"
+                                .formatted(++transforms),
+                        checks);
             case WIDENING -> step("ALTER MODEL living SET (hidden = ARRAY[%d])".formatted(8 + story.size()), checks);
             case SEARCH ->
                 step("TRAIN MODEL living FOR 40 ITERATIONS SEARCH (learning_rate = ARRAY[0.02, 0.05])", checks);
@@ -172,7 +177,7 @@ final class RandomLivesTest {
                 .mapToObj(index -> "WHEN id = %d THEN '%s' ".formatted(index + 1, RARE_CLASSES.get(index)))
                 .collect(Collectors.joining());
         sql.execute(
-                "CREATE OR REPLACE TABLE nights AS SELECT CAST(id AS %s) AS id, x, z, CASE %s WHEN (fate = 'late') <> %s THEN 'late' ELSE 'punctual' END AS fate FROM clean"
+                "CREATE OR REPLACE TABLE nights AS SELECT CAST(id AS %s) AS id, x, z, readings, remark, CASE %s WHEN (fate = 'late') <> %s THEN 'late' ELSE 'punctual' END AS fate FROM clean"
                         .formatted(idType, rare, corrupt));
     }
 

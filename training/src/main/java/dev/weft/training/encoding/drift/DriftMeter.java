@@ -54,7 +54,7 @@ public final class DriftMeter {
                 .toArray();
         sums = readings.stream()
                 .map(reading -> new long
-                        [reading.feature() instanceof Feature.Vector && !readsVectors
+                        [reading.feature().readsVectors() && !readsVectors
                                 ? 0
                                 : reading.gauge().sums()])
                 .toList();
@@ -68,7 +68,9 @@ public final class DriftMeter {
         rows += some.length;
         for (int index = 0; index < positions.length; index++) {
             if (sums.get(index).length > 0) {
-                readings.get(index).gauge().add(page.column(positions[index]), page.size(), some, sums.get(index));
+                Reading reading = readings.get(index);
+                reading.gauge()
+                        .add(reading.feature().view(page.column(positions[index])), page.size(), some, sums.get(index));
             }
         }
     }
@@ -148,7 +150,7 @@ public final class DriftMeter {
         Gauge.RowTest isNull =
                 (cells, some) -> IntStream.of(some).filter(cells::isNull).count();
         report.ifPresent(found -> gauges.add(new Gauge.Share(isNull, found.nullShare(), rows)));
-        switch (feature) {
+        switch (feature instanceof Feature.Series series ? series.summaries() : feature) {
             case Feature.Numeric number
             when !number.scaling().isRaw() && !number.scaling().isConstant() ->
                 gauges.add(new Gauge.Means(number.scaling(), rows));
@@ -164,7 +166,12 @@ public final class DriftMeter {
                                                         .orElse(0.0))))));
             case Feature.Category category ->
                 shareOfOthers(category, report, rows).ifPresent(gauges::add);
-            case Feature.Numeric _, Feature.Moment _, Feature.Bag _, Feature.Embedded _ -> {}
+            case Feature.Numeric _,
+                    Feature.Moment _,
+                    Feature.Bag _,
+                    Feature.Embedded _,
+                    Feature.Series _,
+                    Feature.Steps _ -> {}
         }
         return gauges;
     }

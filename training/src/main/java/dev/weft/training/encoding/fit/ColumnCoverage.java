@@ -10,11 +10,12 @@ import java.math.MathContext;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * How often a column is NULL, and for moments, which parts of each cycle it has. Those of any parts of a source add up to the
+ * How often a column is NULL, how long its vectors are, and for moments, which parts of each cycle it has. Those of any parts of a source add up to the
  * same whole.
  */
 final class ColumnCoverage {
@@ -35,6 +36,12 @@ final class ColumnCoverage {
     /** The moments in each part of the day, and then in each part of the week. There are none until the first moment. */
     @JsonProperty
     private long[] moments = {};
+
+    @JsonProperty
+    private int shortest = Integer.MAX_VALUE;
+
+    @JsonProperty
+    private int longest;
 
     @JsonProperty
     private Surplus surplus = new Surplus();
@@ -73,12 +80,28 @@ final class ColumnCoverage {
 
     void add(ColumnCoverage other) {
         nulls += other.nulls;
+        shortest = Math.min(shortest, other.shortest);
+        longest = Math.max(longest, other.longest);
         surplus.add(other.surplus);
         partsOfYear |= other.partsOfYear;
         moments = Arrays.copyOf(moments, Math.max(moments.length, other.moments.length));
         for (int part = 0; part < other.moments.length; part++) {
             moments[part] += other.moments[part];
         }
+    }
+
+    void addVector(int length) {
+        shortest = Math.min(shortest, length);
+        longest = Math.max(longest, length);
+    }
+
+    boolean lengthsVary() {
+        return shortest < longest;
+    }
+
+    /** The length of vectors that have only one, unless there are none. */
+    OptionalInt length() {
+        return shortest == longest ? OptionalInt.of(longest) : OptionalInt.empty();
     }
 
     long nulls() {

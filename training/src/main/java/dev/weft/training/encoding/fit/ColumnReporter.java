@@ -2,6 +2,7 @@ package dev.weft.training.encoding.fit;
 
 import dev.weft.training.encoding.ColumnReport;
 import dev.weft.training.encoding.Feature;
+import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import java.math.BigDecimal;
@@ -81,6 +82,10 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                             .formatted(rounded(wild), rounded(Math.clamp(wild, scaling.low(), scaling.high())))));
         }
         textWarning(position, feature).ifPresent(warnings::add);
+        if (feature instanceof Feature.Series series && series.readsVectors() && hasNearlyOneLength(position)) {
+            warnings.add(
+                    "Nearly all its arrays have one length, but it is read as a series; if each position has a meaning of its own, make the others NULL");
+        }
         if (otherShare.orElse(0.0) > OTHER_SHARE_MAX) {
             warnings.add(
                     "%.0f%% of its values are too rare to be told apart, and count as (other); embed would learn them all"
@@ -103,17 +108,30 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                 column(position),
                 "feature",
                 describe(feature),
-                feature.width(),
+                inputsOf(feature),
                 nullShare(position),
                 otherShare,
                 warning,
-                DistributionFitter.of(feature, column(position), profile.summary(position), profile.rows()),
+                DistributionFitter.of(
+                        feature, profile.roles().viewed(position), profile.summary(position), profile.rows()),
                 DistributionFitter.ofElements(
                         feature,
-                        column(position),
+                        profile.roles().viewed(position),
                         profile.summary(position),
                         profile.rows(),
                         profile.roles().hasWeight()));
+    }
+
+    private boolean hasNearlyOneLength(int position) {
+        NumberSummary lengths =
+                profile.summary(position).numbers().stream().findFirst().orElseGet(NumberSummary::ofPart);
+        long others = lengths.count() == 0 ? 0 : new TameNumbers(lengths, 0, 0).varying();
+        return others > 0 && !Rarity.isUsual(others, lengths.count());
+    }
+
+    public static int inputsOf(Feature feature) {
+        return feature.width()
+                + (feature instanceof Feature.Series series ? series.steps().width() : 0);
     }
 
     /** The number that lies furthest beyond the bounds, if any does. */
@@ -137,7 +155,8 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                                     words.stream().map("'%s'"::formatted).collect(Collectors.joining(", ")),
                                     feature.column()));
         }
-        if (feature instanceof Feature.Embedded
+        if (feature instanceof Feature.Embedded embedded
+                && embedded.keyType() != KeyType.WORDS
                 && keys >= KEYS_MIN
                 && keys > UNIQUE_SHARE_MAX * summary.keys().total()) {
             return Optional.of(
@@ -161,6 +180,19 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
                                 .map(cycle -> cycle.name().toLowerCase(Locale.ROOT))
                                 .collect(Collectors.joining(", "))
                         + flag(moment.flagsNull());
+            case Feature.Series series ->
+                "series of %d %s: its summaries, and %s"
+                        .formatted(
+                                series.channels().size(),
+                                series.channels().size() == 1 ? "channel" : "channels",
+                                describe(series.steps()));
+            case Feature.Steps steps ->
+                steps.series().kept() == 1
+                        ? "its last step"
+                        : "its last %d steps".formatted(steps.series().kept());
+            case Feature.Embedded embedded
+            when embedded.keyType() == KeyType.WORDS ->
+                "free text: a learned vector for each of about %d words".formatted(embedded.distinct());
             case Feature.Embedded embedded ->
                 "%s, of about %d keys"
                         .formatted(

@@ -35,12 +35,15 @@ final class DistributionFitter {
                         feature instanceof Feature.Bag bag && column.isMap()
                                 ? amounts(bag, column, summary)
                                 : Map.of()));
-            case Feature.Moment _, Feature.Vector _ -> Optional.empty();
+            case Feature.Moment _, Feature.Vector _, Feature.Series _, Feature.Steps _ -> Optional.empty();
         };
     }
 
     static Optional<ElementSpread> ofElements(
             Feature feature, SourceColumn column, SourceProfile.Summary summary, long rows, boolean weighted) {
+        if (feature instanceof Feature.Series series) {
+            return ofElements(series.summaries(), column, summary, rows, weighted);
+        }
         if (!(feature instanceof Feature.Vector vector)) {
             return Optional.empty();
         }

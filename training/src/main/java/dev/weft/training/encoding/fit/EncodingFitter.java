@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +47,24 @@ public final class EncodingFitter {
         this.knotsMax = profile.roles().knotsMax();
     }
 
+    /**
+     * The options under which the source must be read again, if its values have shown some columns to be free text or series. Summing up
+     * every column in those ways too would slow all other fits.
+     */
+    public Optional<EncodingOptions> optionsForAnotherScan() {
+        List<String> texts =
+                namesOf(summary -> options.embedsWideText() && summary.phrases().areFreeText(summary.keys()));
+        List<String> series = namesOf(summary -> summary.coverage().lengthsVary());
+        return texts.isEmpty() && series.isEmpty() ? Optional.empty() : Optional.of(options.alsoReading(texts, series));
+    }
+
+    private List<String> namesOf(Predicate<SourceProfile.Summary> test) {
+        return Arrays.stream(profile.roles().features())
+                .filter(position -> test.test(profile.summary(position)))
+                .mapToObj(position -> column(position).name())
+                .toList();
+    }
+
     public Encoding encoding(long storedRows) {
         if (profile.rows() == 0 && profile.weightlessRows() > 0) {
             throw new EncodingException("The model's source is empty: every row with a label has a weight of 0");
@@ -65,7 +84,10 @@ public final class EncodingFitter {
                 .toList();
         List<Feature> features = Arrays.stream(roles.features())
                 .mapToObj(position -> embedded.contains(position)
-                        ? fitter(position).embedded(embedded.indexOf(position))
+                        ? fitter(position)
+                                .embedded(
+                                        embedded.indexOf(position),
+                                        roles.texts().contains(position))
                         : feature(position))
                 .toList();
         Optional<PredictionTarget> target = roles.hasLabel() ? Optional.of(target(roles.label())) : Optional.empty();
@@ -119,13 +141,13 @@ public final class EncodingFitter {
 
     private FeatureFitter fitter(int position) {
         SourceProfile rows = rowsToFit(position);
-        return new FeatureFitter(column(position), rows.summary(position), rows.rows(), options);
+        return new FeatureFitter(profile.roles().viewed(position), rows.summary(position), rows.rows(), options);
     }
 
     /** A feature is fitted to the rows that are trained on, unless they lack it. */
     private SourceProfile rowsToFit(int position) {
         boolean occurs = trained.summary(position).coverage().nulls() < trained.rows();
-        boolean needsLength = column(position).kind() == SourceColumn.Kind.VECTOR;
+        boolean needsLength = profile.roles().viewed(position).kind() == SourceColumn.Kind.VECTOR;
         return trained.rows() == 0 || (needsLength && !occurs) ? profile : trained;
     }
 
@@ -140,7 +162,12 @@ public final class EncodingFitter {
             case CATEGORY ->
                 fitter.category(vocabulary(position, inputs.maxCategories().orElse(InputOptions.CATEGORIES_DEFAULT)));
             case BAG -> fitter.bag(vocabulary(position, inputs.maxTerms().orElse(InputOptions.TERMS_DEFAULT)));
-            case VECTOR -> fitter.vector();
+            case VECTOR, SERIES ->
+                profile.roles().series().contains(position)
+                        ? fitter.series(
+                                profile.roles().series().indexOf(position),
+                                profile.roles().channelsOf(position))
+                        : fitter.vector();
             case UNSUPPORTED -> throw new IllegalStateException("Roles admits no such feature");
         };
     }

@@ -6,10 +6,13 @@ import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.KeyType;
+import dev.weft.training.encoding.SeriesCells;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Decides the feature of one column.
@@ -32,11 +35,43 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
     }
 
     Feature vector() {
-        List<NumberSummary> elements = summary.numbers();
-        if (elements.isEmpty()) {
+        int length = summary.coverage()
+                .length()
+                .orElseThrow(() -> new EncodingException(
+                        "Column '%s' is always NULL, so its length is unknown".formatted(column.name())));
+        if (summary.numbers().isEmpty()) {
             throw new EncodingException(
-                    "Column '%s' is always NULL, so its length is unknown".formatted(column.name()));
+                    "Column '%s' has a vector of %d elements; the lengths allowed are 1 to %d, unless you name it in the option series"
+                            .formatted(column.name(), length, SourceProfile.VECTOR_LENGTH_MAX));
         }
+        return vectorOf(summary.numbers());
+    }
+
+    Feature series(int input, List<SeriesCells.Channel> channels) {
+        StepSummary steps = summary.steps().orElseThrow();
+        List<NumberSummary> summaries = summary.numbers().isEmpty()
+                ? Collections.nCopies(SeriesCells.summariesOf(channels.size()), NumberSummary.ofPart())
+                : summary.numbers();
+        var ofSteps = new FeatureFitter(column, summary, steps.steps(), options);
+        var step = new Feature.Vector(
+                column.name(),
+                steps.channels().stream().map(ofSteps::scaling).toList(),
+                IntStream.range(0, channels.size())
+                        .filter(channel -> ofSteps.isFlagged(steps.channels().get(channel)))
+                        .boxed()
+                        .toList());
+        boolean masked = options.standardize() && !Rarity.isLearnable(nulls(), rows);
+        return new Feature.Series(
+                column.name(),
+                input,
+                channels,
+                vectorOf(summaries),
+                step,
+                steps.longest(),
+                masked ? options.maskRate() : 0);
+    }
+
+    private Feature.Vector vectorOf(List<NumberSummary> elements) {
         // The elements that are missing only with the whole vector share the first one's flag.
         List<Integer> flagged = new ArrayList<>();
         boolean flagsWhole = false;
@@ -158,19 +193,21 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
         return !Rarity.isLearnable(rows - summary.bags().orElseThrow().lengths().count(), rows);
     }
 
-    Feature embedded(int input) {
+    Feature embedded(int input, boolean words) {
         boolean bag = KeyType.isBag(column);
         boolean lacksNull = bag ? lacksEmptyBags() : !Rarity.isLearnable(nulls(), rows);
         double nullRate = lacksNull ? options.maskRate() : 0;
         return new Feature.Embedded(
                 column.name(),
                 input,
-                KeyType.of(column).orElseThrow(),
+                words ? KeyType.WORDS : KeyType.of(column).orElseThrow(),
                 bag,
                 summary.keys().estimate(),
                 (int) Math.ceilDiv(summary.keys().total(), rows),
                 summary.bags()
-                        .filter(bags -> options.standardize() && bags.weights().count() > 0)
+                        .filter(bags -> !words
+                                && options.standardize()
+                                && bags.weights().count() > 0)
                         .map(this::keyWeights),
                 options.maskRate() + nullRate,
                 nullRate,

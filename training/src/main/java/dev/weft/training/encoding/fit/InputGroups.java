@@ -1,6 +1,7 @@
 package dev.weft.training.encoding.fit;
 
 import dev.weft.language.ExtraInputs;
+import dev.weft.language.network.SeriesLayers;
 import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
@@ -50,7 +51,7 @@ public final class InputGroups {
     /** What a program sees of an encoding beside {@code features[i]}. */
     public static ExtraInputs of(Encoding encoding, InputOptions options) {
         List<ExtraInputs.Group> groups = new ArrayList<>();
-        int end = encoding.featureWidth();
+        int end = encoding.widthWithoutSteps();
         for (var group : options.groups().reversed().entrySet()) {
             int width = denseMembers(encoding.features(), group.getValue()).stream()
                     .mapToInt(Feature::width)
@@ -59,6 +60,18 @@ public final class InputGroups {
             if (width > 0) {
                 groups.addFirst(new ExtraInputs.Group(group.getKey(), end, width));
             }
+        }
+        int first = encoding.widthWithoutSteps();
+        for (Feature.Series series : encoding.series()) {
+            String name = SeriesLayers.table(series.input());
+            if (options.groups().containsKey(name)) {
+                throw new EncodingException(
+                        "Option 'inputs' cannot name a table '%s', which has the steps of column '%s'"
+                                .formatted(name, series.column()));
+            }
+            groups.add(new ExtraInputs.Group(
+                    name, first, series.steps().width(), series.steps().stepWidth()));
+            first += series.steps().width();
         }
         List<ExtraInputs.Keys> keys = Stream.concat(
                         encoding.embedded().stream()

@@ -4,12 +4,13 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Distribution;
-import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
+import dev.weft.training.encoding.SeriesCells;
 import dev.weft.training.encoding.SourceColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What has been seen of a source's columns. Profiles of any parts of the source merge into the same whole. */
 public final class SourceProfile {
@@ -29,7 +31,7 @@ public final class SourceProfile {
     /** The columns of text share this equally. Each thread of a survey keeps a profile, outside the engine's accounts. */
     private static final int TALLIED_CHARACTERS_MAX = 8_000_000;
 
-    private static final int VECTOR_LENGTH_MAX = 1 << 16;
+    static final int VECTOR_LENGTH_MAX = 1 << 16;
 
     private static final int ELEMENTS_OF_A_SLICE = 4096;
 
@@ -40,6 +42,7 @@ public final class SourceProfile {
      * @param numbers one for a number, one for each element of a vector, or none before the first value
      * @param bags is present for a bag, and for an array that is embedded
      * @param byHash the counts of a {@link Distribution} of categories, keys or terms
+     * @param steps is present for a series, whose numbers are those of its summaries
      */
     record Summary(
             List<NumberSummary> numbers,
@@ -49,7 +52,9 @@ public final class SourceProfile {
             ColumnCoverage coverage,
             Numerals numerals,
             Optional<BagSummary> bags,
-            long[] byHash) {}
+            long[] byHash,
+            Phrases phrases,
+            Optional<StepSummary> steps) {}
 
     @JsonProperty
     private final ColumnRoles roles;
@@ -93,7 +98,7 @@ public final class SourceProfile {
             ValueCounts values = column == roles.label()
                     ? new ValueCounts(CLASSES_MAX, CLASS_CHARACTERS_MAX)
                     : new ValueCounts(TALLIED_VALUES_MAX, charactersEach);
-            SourceColumn source = roles.columns().get(column);
+            SourceColumn source = roles.viewed(column);
             boolean isBag = source.kind() == SourceColumn.Kind.BAG
                     || (KeyType.isBag(source) && roles.embedded().contains(column));
             summaries.add(new Summary(
@@ -104,7 +109,12 @@ public final class SourceProfile {
                     new ColumnCoverage(),
                     new Numerals(),
                     isBag ? Optional.of(new BagSummary()) : Optional.empty(),
-                    new long[roles.isQuantity(column) ? 0 : Distribution.HASH_BUCKETS]));
+                    new long[roles.isQuantity(column) ? 0 : Distribution.HASH_BUCKETS],
+                    new Phrases(),
+                    roles.series().contains(column)
+                            ? Optional.of(
+                                    StepSummary.empty(roles.channelsOf(column).size()))
+                            : Optional.empty()));
         }
         return new SourceProfile(
                 roles,
@@ -121,7 +131,13 @@ public final class SourceProfile {
                 .filter(row -> !roles.hasLabel() || isLabel(page.column(roles.label()), row))
                 .toArray();
         skippedRows += counted.length - labelled.length;
-        add(page, labelled, weightsOf(page, labelled));
+        RowPage viewed = roles.view(page);
+        List<Cells> takenApart = Stream.concat(roles.texts().stream(), roles.series().stream())
+                .map(viewed::column)
+                .toList();
+        try (var _ = EncodingMemory.reserve(EncodingMemory.ofLongest(takenApart, page.size()))) {
+            add(viewed, labelled, weightsOf(page, labelled));
+        }
         if (roles.hasLabel() && !roles.regression()) {
             // A class that weighs nothing still has its place, since clients take probabilities by their positions.
             Cells labels = page.column(roles.label());
@@ -195,6 +211,11 @@ public final class SourceProfile {
             summaries.get(column).keys().add(theirs.keys());
             summaries.get(column).coverage().add(theirs.coverage());
             summaries.get(column).numerals().add(theirs.numerals());
+            summaries.get(column).phrases().add(theirs.phrases());
+            summaries
+                    .get(column)
+                    .steps()
+                    .ifPresent(steps -> steps.add(theirs.steps().orElseThrow()));
             long[] byHash = summaries.get(column).byHash();
             Arrays.setAll(byHash, bucket -> byHash[bucket] + theirs.byHash()[bucket]);
             if (theirs.bags().isPresent()) {
@@ -224,13 +245,14 @@ public final class SourceProfile {
     }
 
     /** The lengths of a page's vectors, by their columns, without those that are refused. */
-    Map<Integer, Integer> lengthsIn(RowPage page) {
+    Map<Integer, Integer> lengthsIn(RowPage given) {
+        RowPage page = roles.view(given);
         Map<Integer, Integer> lengths = new HashMap<>();
         vectorColumns()
                 .forEach(column -> IntStream.range(0, page.size())
                         .filter(row -> !page.column(column).isNull(row))
                         .map(page.column(column)::length)
-                        .filter(length -> length <= VECTOR_LENGTH_MAX)
+                        .filter(length -> length > 0 && length <= VECTOR_LENGTH_MAX)
                         .findFirst()
                         .ifPresent(length -> lengths.put(column, length)));
         return lengths;
@@ -255,14 +277,14 @@ public final class SourceProfile {
 
     void add(Slice slice) {
         List<NumberSummary> ours = numbersOfLength(slice.column(), slice.length());
-        for (int element = 0; element < slice.elements().size(); element++) {
+        for (int element = 0; element < slice.elements().size() && !ours.isEmpty(); element++) {
             ours.get(slice.first() + element).add(slice.elements().get(element));
         }
     }
 
     private IntStream vectorColumns() {
         return Arrays.stream(roles.features())
-                .filter(column -> roles.columns().get(column).kind() == SourceColumn.Kind.VECTOR
+                .filter(column -> roles.viewed(column).kind() == SourceColumn.Kind.VECTOR
                         && !roles.embedded().contains(column));
     }
 
@@ -304,7 +326,8 @@ public final class SourceProfile {
     private void addKeys(int column, RowPage page, int[] labelled, double[] weights) {
         Cells cells = page.column(column);
         DistinctCount keys = summaries.get(column).keys();
-        boolean bag = KeyType.isBag(roles.columns().get(column));
+        boolean bag = KeyType.isBag(roles.viewed(column));
+        boolean mayBeText = roles.mayBeText(column);
         long[] hashes = new long[page.size()];
         if (!bag) {
             cells.hashes(hashes);
@@ -320,6 +343,9 @@ public final class SourceProfile {
                 summaries.get(column).bags().orElseThrow().addKeys(cells, row, weights[row]);
             } else {
                 keys.add(KeyEncoder.keyOf(hashes[row]));
+                if (mayBeText) {
+                    summaries.get(column).phrases().add(hashes[row], cells, row);
+                }
             }
         }
     }
@@ -330,7 +356,7 @@ public final class SourceProfile {
             return;
         }
         ValueCounts values = summaries.get(column).values();
-        switch (roles.columns().get(column).kind()) {
+        switch (roles.viewed(column).kind()) {
             case NUMBER, DATE, TIMESTAMP, TIME -> {
                 double[] numbers = new double[page.size()];
                 cells.numbers(numbers);
@@ -356,7 +382,7 @@ public final class SourceProfile {
                         .forEach(row ->
                                 summaries.get(column).bags().orElseThrow().addTerms(cells, row, weights[row], values));
             case VECTOR -> addVectors(column, cells, labelled, weights);
-            case UNSUPPORTED -> throw new IllegalStateException("No feature can be of this kind");
+            case SERIES, UNSUPPORTED -> throw new IllegalStateException("No feature can be of this kind");
         }
     }
 
@@ -364,6 +390,14 @@ public final class SourceProfile {
         double[] vector = new double[0];
         for (int row : labelled) {
             if (!cells.isNull(row)) {
+                summaries.get(column).coverage().addVector(cells.length(row));
+                if (cells instanceof SeriesCells series) {
+                    summaries
+                            .get(column)
+                            .steps()
+                            .orElseThrow()
+                            .add(series.readings(row), roles.maxSteps(), weights[row]);
+                }
                 List<NumberSummary> elements = numbersOfLength(column, cells.length(row));
                 vector = vector.length == elements.size() ? vector : new double[elements.size()];
                 cells.vector(row, vector);
@@ -374,19 +408,14 @@ public final class SourceProfile {
         }
     }
 
+    /** Gives none for a length that the column cannot have as a vector. It is then a series, or is refused. */
     private List<NumberSummary> numbersOfLength(int column, int length) {
         List<NumberSummary> numbers = summaries.get(column).numbers();
         if (numbers.size() == length && length > 0) {
             return numbers;
         }
-        String name = roles.columns().get(column).name();
-        if (!numbers.isEmpty()) {
-            throw new EncodingException("Column '%s' has vectors of different lengths, such as %d and %d"
-                    .formatted(name, Math.min(length, numbers.size()), Math.max(length, numbers.size())));
-        }
-        if (length == 0 || length > VECTOR_LENGTH_MAX) {
-            throw new EncodingException("Column '%s' has a vector of %d elements; the lengths allowed are 1 to %d"
-                    .formatted(name, length, VECTOR_LENGTH_MAX));
+        if (!numbers.isEmpty() || length > VECTOR_LENGTH_MAX) {
+            return List.of();
         }
         for (int element = 0; element < length; element++) {
             numbers.add(length == 1 ? NumberSummary.ofColumn() : NumberSummary.ofPart());

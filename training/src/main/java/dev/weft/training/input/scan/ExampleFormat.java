@@ -5,6 +5,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.InputConsumer;
 import dev.weft.training.encoding.KeyEncoder;
+import dev.weft.training.encoding.KeyType;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowHashes;
 import java.util.ArrayList;
@@ -41,6 +42,8 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         SPARSE,
         /** The days since 1970 as a double, from which the reader computes the sines and cosines. */
         MOMENT,
+        /** A float for each input of a series' summaries, or of its steps. An example's series are masked together. */
+        SERIES,
         /** See {@link SpooledKeys}. The one dense input says whether there are none. */
         KEYS;
 
@@ -53,7 +56,7 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
      * A part of a spooled example. Its {@code binned}, {@code moment} and {@code embedded} are present only for the forms
      * BINNED, MOMENT and KEYS.
      *
-     * @param maskedAt for the forms ONE_HOT and SPARSE, the only input of a masked example, which is 1
+     * @param maskedAt for the forms ONE_HOT and SPARSE, the only input of a masked example, which is 1. For SERIES, the first of the last inputs, which are
      */
     public record Field(
             Form form,
@@ -79,13 +82,21 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
      * @param place among the fields, after which the crosses are counted on
      * @param masks each of which hides its keys
      */
-    public record SparseInput(int place, List<Mask> masks, int rareRows) {}
+    public record SparseInput(int place, List<Mask> masks, int rareRows, boolean words) {}
 
     /** @param offset of the masked field's first input, by which its chance is drawn */
     public record Mask(int offset, double rate) {}
 
     /** Keeps the masks unrelated to the order of the examples, which comes from the same seed. */
     private static final long MASK_SALT = 0x6D61_736BL;
+
+    /** Stands for the offset of every series, since its summaries and its steps lie apart. */
+    private static final int MASK_OF_SERIES = -1;
+
+    /** journal/series-and-text.md has the trials behind these two. */
+    private static final double WORDS_RARER_BY_PASS = 1.5;
+
+    private static final double WORDS_RARER_MAX = 64;
 
     /** @param position of the example in the model's endless order */
     public static long draw(long seed, long position) {
@@ -101,12 +112,15 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         SortedMap<Integer, SparseInput> sparse = new TreeMap<>();
         Map<String, Mask> masks = new HashMap<>();
         int offset = 0;
-        for (Feature feature : encoding.features()) {
+        for (Feature feature : encoding.fed()) {
             Mask mask = new Mask(offset, feature.maskRate());
             masks.put(feature.column(), mask);
             offset += feature.width();
             if (feature instanceof Feature.Embedded keys) {
-                sparse.put(keys.input(), new SparseInput(fields.size(), List.of(mask), keys.rareRows()));
+                sparse.put(
+                        keys.input(),
+                        new SparseInput(
+                                fields.size(), List.of(mask), keys.rareRows(), keys.keyType() == KeyType.WORDS));
             }
             Form form = formOf(feature);
             boolean joins =
@@ -119,7 +133,7 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
                     feature instanceof Feature.Moment moment ? Optional.of(moment) : Optional.empty(),
                     feature instanceof Feature.Embedded embedded ? Optional.of(embedded) : Optional.empty(),
                     feature.maskRate(),
-                    feature instanceof Feature.Category category ? category.positionOfOthers() : width - 1));
+                    maskedAt(feature, width)));
         }
         int place = fields.size();
         for (Cross cross : encoding.crosses()) {
@@ -127,13 +141,22 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
             List<Mask> all =
                     new ArrayList<>(cross.columns().stream().map(masks::get).toList());
             all.add(new Mask(offset++, cross.maskRate()));
-            sparse.put(sparse.size(), new SparseInput(place++, all, cross.rareRows()));
+            sparse.put(sparse.size(), new SparseInput(place++, all, cross.rareRows(), false));
         }
         return new ExampleFormat(
                 encoding.target().orElse(null) instanceof PredictionTarget.Classes,
                 encoding.sampleWeight().isPresent(),
                 fields,
                 List.copyOf(sparse.values()));
+    }
+
+    private static int maskedAt(Feature feature, int width) {
+        return switch (feature) {
+            case Feature.Category category -> category.positionOfOthers();
+            case Feature.Series series -> series.summaries().elements().size();
+            case Feature.Steps _ -> width;
+            default -> width - 1;
+        };
     }
 
     private static Form formOf(Feature feature) {
@@ -143,6 +166,7 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
             case Feature.Bag _ -> Form.SPARSE;
             case Feature.Moment _ -> Form.MOMENT;
             case Feature.Embedded _ -> Form.KEYS;
+            case Feature.Series _, Feature.Steps _ -> Form.SERIES;
             default -> Form.FLOATS;
         };
     }
@@ -232,6 +256,13 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
     private static void readDense(Field field, ByteCursor example, long draw, float[] into, int offset) {
         switch (field.form()) {
             case FLOATS -> example.getFloats(into, offset, field.width());
+            case SERIES -> {
+                example.getFloats(into, offset, field.width());
+                if (field.isMasked(draw, MASK_OF_SERIES)) {
+                    Arrays.fill(into, offset, offset + field.maskedAt(), 0);
+                    Arrays.fill(into, offset + field.maskedAt(), offset + field.width(), 1);
+                }
+            }
             case KEYS -> {
                 Feature.Embedded embedded = field.embedded().orElseThrow();
                 boolean hasKeys = SpooledKeys.read(example, embedded.bag(), null);
@@ -283,9 +314,15 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
         return sparseInputs.get(input).rareRows();
     }
 
+    /** The same in a later pass. Words count as rare for longer with each, since a text has enough of them to be memorised by the others. */
+    public double rareRows(int input, long pass) {
+        return rareRows(input)
+                * (sparseInputs.get(input).words() ? Math.clamp(WORDS_RARER_BY_PASS * pass, 1, WORDS_RARER_MAX) : 1);
+    }
+
     private static void skip(Field field, ByteCursor example) {
         switch (field.form()) {
-            case FLOATS -> example.skip((long) field.width() * Float.BYTES);
+            case FLOATS, SERIES -> example.skip((long) field.width() * Float.BYTES);
             case BINNED -> example.skip(2 * Float.BYTES);
             case ONE_HOT -> example.getVarint();
             case SPARSE -> {

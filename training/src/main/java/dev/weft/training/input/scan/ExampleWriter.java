@@ -42,10 +42,10 @@ final class ExampleWriter {
         target = encoding.target();
         classified = ExampleFormat.of(encoding).classified();
         weights = encoding.sampleWeight().map(_ -> new SampleWeights(encoding, columns));
-        positions = encoding.features().stream()
+        positions = encoding.fed().stream()
                 .mapToInt(feature -> SourceColumn.positionOf(feature.column(), columns))
                 .toArray();
-        writers = encoding.features().stream().map(ExampleWriter::writer).toArray(FieldWriter[]::new);
+        writers = encoding.fed().stream().map(ExampleWriter::writer).toArray(FieldWriter[]::new);
         embedded = encoding.embedded().stream()
                 .map(feature ->
                         new KeyColumn(SourceColumn.positionOf(feature.column(), columns), new KeyEncoder(feature)))
@@ -129,29 +129,32 @@ final class ExampleWriter {
             }
             case Feature.Bag bag -> {
                 var counter = new BagCounter(bag);
-                yield reserving((cells, row, out) -> writeBag(counter, counter.count(cells, row), out));
+                yield reserving(feature, (cells, row, out) -> writeBag(counter, counter.count(cells, row), out));
             }
             case Feature.Embedded embedded -> {
                 var keys = new KeyEncoder(embedded);
                 FieldWriter writer =
                         (cells, row, out) -> SpooledKeys.write(keys, keys.count(cells, row), embedded.bag(), out);
-                yield embedded.bag() ? reserving(writer) : writer;
+                yield embedded.bag() ? reserving(feature, writer) : writer;
             }
             default -> {
                 FeatureEncoder.Writer dense = FeatureEncoder.writer(feature);
                 float[] inputs = new float[feature.width()];
-                yield (cells, row, out) -> {
+                FieldWriter writer = (cells, row, out) -> {
                     Arrays.fill(inputs, 0);
                     dense.write(cells, row, inputs, 0);
                     out.putFloats(inputs);
                 };
+                yield feature instanceof Feature.Series || feature instanceof Feature.Steps
+                        ? reserving(feature, writer)
+                        : writer;
             }
         };
     }
 
-    private static FieldWriter reserving(FieldWriter writer) {
+    private static FieldWriter reserving(Feature feature, FieldWriter writer) {
         return (cells, row, out) -> {
-            try (var _ = EncodingMemory.reserve(cells.heapBytes(row))) {
+            try (var _ = EncodingMemory.reserve(feature.view(cells).heapBytes(row))) {
                 writer.write(cells, row, out);
             }
         };

@@ -99,6 +99,11 @@ public final class ClusterFeeds implements Feeds {
 
     @Override
     public Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
+        return survey(source, options, holdout).get();
+    }
+
+    /** Gives the fit, or what makes it with another scan, which must wait until this one's memory is free. */
+    private Supplier<Fitted> survey(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
         ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
         return persistently(() -> {
             try (var survey = new SurveyResult(roles)) {
@@ -111,15 +116,20 @@ public final class ClusterFeeds implements Feeds {
                         .filter(Member::takesWork)
                         .mapToInt(Member::cores)
                         .sum();
-                Encoding encoding = new EncodingFitter(
-                                survey.profile(),
-                                options,
-                                (column, limit) -> sourceEngine.commonValues(source, roles, holdout, column, limit))
-                        .encoding(sourceEngine.storedRows(source));
-                return new Fitted(
+                var fitter = new EncodingFitter(
+                        survey.profile(),
+                        options,
+                        (column, limit) -> sourceEngine.commonValues(source, roles, holdout, column, limit));
+                Optional<EncodingOptions> others = fitter.optionsForAnotherScan();
+                if (others.isPresent()) {
+                    return () -> fit(source, others.get(), holdout);
+                }
+                Encoding encoding = fitter.encoding(sourceEngine.storedRows(source));
+                var fitted = new Fitted(
                         holdout.map(split -> survey.profile().alike().split(encoding, split))
                                 .orElse(encoding),
                         Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
+                return () -> fitted;
             }
         });
     }

@@ -19,7 +19,7 @@ final class RareKeys {
     private static final int COUNT_MAX = Short.MAX_VALUE;
 
     private final short[][] counters;
-    private final int rareRows;
+    private final ExampleFormat format;
     private final int segments;
     private final int input;
     private final KeyCounts ofSource;
@@ -29,7 +29,7 @@ final class RareKeys {
         ExampleFormat format = shape.examples();
         this.input = input;
         this.ofSource = ofSource;
-        this.rareRows = format.rareRows(input);
+        this.format = format;
         this.segments = segments;
         counters = new short[2]
                 [Integer.highestOneBit(Math.clamp((long) COUNTERS_FOR_A_ROW * rows.length, 1, COUNTERS_MAX))];
@@ -66,9 +66,9 @@ final class RareKeys {
     }
 
     /** @param draw see {@link ExampleFormat#draw} */
-    boolean hides(long key, long draw) {
+    boolean hides(long key, long draw, long pass) {
         int count = Math.min(counters[0][counterOf(key, 0)], counters[1][counterOf(key, 1)]);
-        double commonness = rowsOf(key, count) / rareRows;
+        double commonness = rowsOf(key, count) / format.rareRows(input, pass);
         return count < COUNT_MAX && RowHashes.chance(draw, key) * (1 + commonness * commonness) < 1;
     }
 }

@@ -40,7 +40,7 @@ record SpoolLimits(Encoding encoding, long rows, int nodes) {
 
     int vectorBytes() {
         return encoding.features().stream()
-                .filter(Feature.Vector.class::isInstance)
+                .filter(Feature::readsVectors)
                 .mapToInt(vector -> vector.spooledBytes(0))
                 .sum();
     }

@@ -127,7 +127,7 @@ final class SpoolReader implements BatchReader {
             // Portions repeat a row within a pass. Hiding only their keys would give their labels away.
             boolean showsAll = (pass == 0 && !index.shape().hasPortions()) || format.rareRows(input) == 0;
             format.readKeys(example, draw, input, (key, weight) -> {
-                if (showsAll || !segment.rareKeys(index.shape(), input).hides(key, draw)) {
+                if (showsAll || !segment.rareKeys(index.shape(), input).hides(key, draw, pass)) {
                     keys.add(key, weight);
                 }
             });

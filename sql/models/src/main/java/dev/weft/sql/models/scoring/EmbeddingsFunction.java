@@ -206,7 +206,8 @@ public final class EmbeddingsFunction extends TableFunction<EmbeddingsFunction.H
         private Page embed(Page slice) {
             vectors = vectors == null ? scorers.vectorsOf(request.subject()) : vectors;
             Cells cells = input.rows(slice).column(0);
-            List<Cells> bags = request.feature().bag() ? List.of(cells) : List.of();
+            List<Cells> bags =
+                    request.feature().bag() ? List.of(request.feature().view(cells)) : List.of();
             int rows = KeyEncoder.rowsToEncodeAtOnce(
                     bags, IntStream.range(0, slice.getPositionCount()).toArray());
             int[] taken = IntStream.range(0, rows).toArray();

@@ -3,6 +3,7 @@ package dev.weft.sql.models.scoring;
 import static io.trino.spi.StandardErrorCode.TYPE_MISMATCH;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import com.google.common.collect.Streams;
 import dev.weft.sql.models.input.cells.ScalarForm;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -45,7 +46,8 @@ record InputConversion(ColumnMetadata given, Type trained) {
      */
     String selectItem() {
         String column = quoted(given.getName());
-        if (everyPart(given.getType(), trained, InputConversion::meansTheSame)) {
+        if (everyPart(given.getType(), trained, InputConversion::meansTheSame)
+                && hasSameNames(given.getType(), trained)) {
             return column;
         }
         if (!isPossible()) {
@@ -82,8 +84,20 @@ record InputConversion(ColumnMetadata given, Type trained) {
             return test.test(from, to);
         }
         return from.getBaseName().equals(to.getBaseName())
-                && fieldNames(from).equals(fieldNames(to))
+                && ours.size() == theirs.size()
+                && (fieldNames(from).equals(fieldNames(to)) || isUnnamed(from) || isUnnamed(to))
                 && IntStream.range(0, ours.size()).allMatch(part -> everyPart(ours.get(part), theirs.get(part), test));
+    }
+
+    /** The fields of such a row go by their positions. */
+    private static boolean isUnnamed(Type type) {
+        return fieldNames(type).stream().allMatch(String::isEmpty);
+    }
+
+    private static boolean hasSameNames(Type from, Type to) {
+        return fieldNames(from).equals(fieldNames(to))
+                && Streams.zip(partsOf(from).stream(), partsOf(to).stream(), InputConversion::hasSameNames)
+                        .allMatch(same -> same);
     }
 
     private static List<Type> partsOf(Type type) {

@@ -135,11 +135,7 @@ record ChangingStatements(
                     ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), doubtful, frozen, changes::add)
                     : fitted.encoding()
                             .holdingOut(seen.options().holdout().map(split -> split.firstOf(fitted.encoding())));
-            if (!encoding.embedded().isEmpty()) {
-                options.put(
-                        "embed",
-                        encoding.embedded().stream().map(Feature::column).toList());
-            }
+            options.putAll(ModelDefinition.columnsNamedBy(encoding));
             Model written = redefined.apply(seen);
             Model next = written.withInputs(
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), written.options(), store, change.lease()));
@@ -251,12 +247,16 @@ record ChangingStatements(
         return next.holdingOut(Optional.of(split.hashing(stays ? deciding : List.of())));
     }
 
-    /** The options that name keys, without the columns that the query no longer has. */
+    /** The options that name features, without the columns that the query no longer has. */
     private static Map<String, Object> keysAmong(Set<String> columns, InputOptions options) {
         Map<String, Object> keys = new HashMap<>();
-        if (!columns.containsAll(options.embed())) {
-            keys.put("embed", options.embed().stream().filter(columns::contains).toList());
-        }
+        Map.of("embed", options.embed(), "text", options.text(), "series", options.series())
+                .forEach((option, named) -> {
+                    if (!columns.containsAll(named)) {
+                        keys.put(
+                                option, named.stream().filter(columns::contains).toList());
+                    }
+                });
         if (!options.crosses().stream().allMatch(columns::containsAll)) {
             keys.put(
                     "crosses",
@@ -277,7 +277,7 @@ record ChangingStatements(
                 .toList();
         return embedded.size() == fitted.encoding().embedded().size()
                 ? fitted
-                : sources.feeds().fit(source, options.embeddingOnly(embedded), holdout);
+                : sources.feeds().fit(source, options.embeddingOnly(embedded, fitted.encoding()), holdout);
     }
 
     List<List<Object>> promote(ModelStatement.PromoteModel promote, Command.Context context) {

@@ -14,6 +14,7 @@ import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.Feature.Scaling;
 import dev.weft.training.encoding.FeatureEncoder;
 import dev.weft.training.encoding.FittedTypes;
+import dev.weft.training.encoding.KeyType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,7 +41,8 @@ record OnnxInputs(
         OnnxGraph graph,
         UnaryOperator<String> names,
         Map<Integer, Keys> sparseInputs,
-        Map<String, Supplier<String>> codes) {
+        Map<String, Supplier<String>> codes,
+        Map<String, OnnxSeries> series) {
     static final String ROWS = "rows";
 
     /** What an embedded column's input takes for NULL. */
@@ -52,12 +54,12 @@ record OnnxInputs(
     record Keys(String ids, String weights) {}
 
     OnnxInputs(OnnxGraph graph, UnaryOperator<String> names) {
-        this(graph, names, new HashMap<>(), new HashMap<>());
+        this(graph, names, new HashMap<>(), new HashMap<>(), new HashMap<>());
     }
 
     String encode(Encoding encoding) {
         Map<String, String> types = FittedTypes.of(encoding);
-        String features = sideBySide(encoding.features().stream()
+        String features = sideBySide(encoding.fed().stream()
                 .map(feature -> encode(feature, types.getOrDefault(feature.column(), "")))
                 .toList());
         encoding.crosses().forEach(cross -> sparseInputs.put(sparseInputs.size(), crossed(cross)));
@@ -114,7 +116,19 @@ record OnnxInputs(
     private String encode(Feature feature, String type) {
         return switch (feature) {
             case Feature.Numeric numeric -> number(numeric);
-            case Feature.Vector vector -> vector(vector);
+            case Feature.Vector vector ->
+                vector(
+                        vector,
+                        graph.input(
+                                names.apply(vector.column()),
+                                DOUBLE,
+                                ROWS,
+                                vector.elements().size()),
+                        1);
+            case Feature.Series readings ->
+                vector(readings.summaries(), seriesOf(readings).summaries(), 1);
+            case Feature.Steps steps ->
+                seriesOf(steps.series()).steps(last -> vector(steps.series().step(), last, 2));
             case Feature.Moment moment -> moment(moment);
             case Feature.Category category -> {
                 String found =
@@ -148,16 +162,23 @@ record OnnxInputs(
         return graph.cast(graph.apply("Not", isFinite(values)), FLOAT);
     }
 
-    private String vector(Feature.Vector vector) {
-        String values = graph.input(
-                names.apply(vector.column()), DOUBLE, ROWS, vector.elements().size());
+    private OnnxSeries seriesOf(Feature.Series feature) {
+        return series.computeIfAbsent(feature.column(), column -> new OnnxSeries(graph, names.apply(column), feature));
+    }
+
+    /** @param axis the last one, along which the elements lie */
+    private String vector(Feature.Vector vector, String values, int axis) {
         String inputs = scaled(values, vector.elements());
         if (vector.flagged().isEmpty()) {
             return inputs;
         }
         String flagged =
                 graph.longs(vector.flagged().stream().mapToLong(Long::valueOf).toArray());
-        return sideBySide(List.of(inputs, missing(graph.apply("Gather", Map.of("axis", 1), values, flagged))));
+        return graph.apply(
+                "Concat",
+                Map.of("axis", axis),
+                inputs,
+                missing(graph.apply("Gather", Map.of("axis", axis), values, flagged)));
     }
 
     private String moment(Feature.Moment moment) {
@@ -211,6 +232,11 @@ record OnnxInputs(
     }
 
     private String keyWeights(Feature.Embedded feature, String weights) {
+        if (feature.keyType() == KeyType.WORDS) {
+            String given = graph.apply("Abs", graph.apply("Sign", weights));
+            return graph.apply(
+                    "Div", given, graph.apply("Sqrt", graph.apply("Max", magnitude(given), graph.scalar(1))));
+        }
         if (feature.weights().isEmpty()) {
             return weights;
         }

@@ -1,6 +1,7 @@
 package dev.weft.sql.models.input.cells;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.weft.sql.tables.parquet.read.VectorStubs;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Cells;
@@ -16,6 +17,7 @@ import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +48,19 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
     }
 
     public static SourceColumn describe(String name, Type type) {
+        if (type instanceof ArrayType array
+                && array.getElementType() instanceof RowType step
+                && step.getFields().stream().map(RowType.Field::getType).allMatch(InputColumns::isChannel)) {
+            List<SourceColumn> fields = Streams.mapWithIndex(
+                            step.getFields().stream(),
+                            (field, at) -> describe(
+                                    field.getName()
+                                            .filter(given -> !given.isEmpty())
+                                            .orElse("field " + (at + 1)),
+                                    field.getType()))
+                    .toList();
+            return new SourceColumn(name, type.getDisplayName(), Kind.SERIES, fields);
+        }
         return new SourceColumn(name, type.getDisplayName(), kindOf(type));
     }
 
@@ -72,17 +87,27 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
             cells.add(
                     fetchers.containsKey(column)
                             ? new StubCells(block, fetchers.get(column))
-                            : new BlockCells(types.get(column), block));
+                            : cellsOf(types.get(column), block));
         }
         requireFit(cells, page.getPositionCount());
         return new RowPage(page.getPositionCount(), cells);
+    }
+
+    private static Cells cellsOf(Type type, Block block) {
+        return type instanceof ArrayType array && array.getElementType() instanceof RowType step
+                ? new StepCells(step, block)
+                : new BlockCells(type, block);
     }
 
     private static void requireFit(List<Cells> columns, int rows) {
         List<Cells> ofAnySize = new ArrayList<>();
         long bound = 0;
         for (Cells column : columns) {
-            long bytes = column instanceof BlockCells cells ? cells.heapBytesBound() : 0;
+            long bytes = switch (column) {
+                case BlockCells cells -> cells.heapBytesBound();
+                case StepCells cells -> cells.heapBytesBound();
+                default -> 0;
+            };
             if (bytes > 0) {
                 ofAnySize.add(column);
                 bound += bytes;
@@ -104,6 +129,10 @@ public record InputColumns(List<String> names, List<Type> types, List<Integer> p
 
     private static boolean isNumber(Type type) {
         return ScalarForm.of(type).kind() == Kind.NUMBER;
+    }
+
+    private static boolean isChannel(Type type) {
+        return !EnumSet.of(ScalarForm.TEXT, ScalarForm.UNIQUE, ScalarForm.OTHER).contains(ScalarForm.of(type));
     }
 
     private static boolean isTerm(Type type) {

@@ -93,7 +93,8 @@ public enum ScalarForm {
             case TIME -> type.getLong(block, position) / PICOS_IN_DAY;
             case TIMESTAMP -> ticks(type, block, position) / MICROS_IN_DAY;
             case INSTANT -> ticks(type, block, position) / MILLIS_IN_DAY;
-            case TRUTH, TEXT, UNIQUE, OTHER -> throw new IllegalArgumentException(type + " is no number");
+            case TRUTH -> BOOLEAN.getBoolean(block, position) ? 1 : 0;
+            case TEXT, UNIQUE, OTHER -> throw new IllegalArgumentException(type + " is no number");
         };
     }
 

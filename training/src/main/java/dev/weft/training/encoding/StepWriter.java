@@ -1,0 +1,28 @@
+package dev.weft.training.encoding;
+
+import com.google.common.primitives.Ints;
+
+/** Writes the {@link Feature.Steps} of a series. */
+record StepWriter(Feature.Steps steps) implements FeatureEncoder.Writer {
+    @Override
+    public void write(Cells cells, int row, float[] into, int offset) {
+        if (cells.isNull(row)) {
+            return;
+        }
+        Feature.Series series = steps.series();
+        double[] readings = series.view(cells).readings(row);
+        Feature.Scaling[] scalings = series.step().elements().toArray(Feature.Scaling[]::new);
+        int[] flagged = Ints.toArray(series.step().flagged());
+        int kept = Math.min(series.kept(), readings.length / scalings.length);
+        int at = offset + steps.width() - kept * steps.stepWidth();
+        for (int first = readings.length - kept * scalings.length; first < readings.length; first += scalings.length) {
+            for (int channel = 0; channel < scalings.length; channel++) {
+                into[at++] = scalings[channel].apply(readings[first + channel]);
+            }
+            for (int channel : flagged) {
+                into[at++] = Double.isFinite(readings[first + channel]) ? 0 : 1;
+            }
+            into[at++] = 1;
+        }
+    }
+}
