@@ -104,6 +104,23 @@ SELECT column_name, encoding FROM crated.input_columns;
 > code | a learned vector, of about 591 keys
 > kind | one of 257 categories, with (other)
 
+-- The published version cannot read the shorter arrays, and is still compared on the others.
+CREATE TABLE sized AS SELECT id, lost, ARRAY[id % 2, 1] AS levels FROM crates;
+> changed: 600
+CREATE OR REPLACE MODEL crated WITH (label = 'lost', id = 'id', hidden = ARRAY[4], holdout = 0.3) AS TABLE sized;
+-- quiet
+TRAIN MODEL crated FOR 5 ITERATIONS;
+UPDATE sized SET levels = slice(levels, 1, 1) WHERE id % 3 = 0;
+> changed: 200
+ALTER MODEL crated REFIT;
+> model | version | published | changes
+> crated | 6 | false | [levels: starts afresh, since it is encoded in another way, Not published, since it may not predict as the published version does; train it, or PUBLISH it]
+-- quiet
+TRAIN MODEL crated FOR 100 ITERATIONS;
+SELECT published_version FROM system.models WHERE model = 'crated';
+> published_version
+> 106
+
 -- What is refused
 SELECT * FROM TABLE(predict('crated_otherwise', TABLE(SELECT ARRAY[CAST(ROW(1, current_date) AS ROW(heat double, day date))] AS readings)));
 > ERROR: The model needs column 'readings' to be array(row("day" date, "heat" double)), as it was when the model was created, not array(row("heat" double, "day" date))

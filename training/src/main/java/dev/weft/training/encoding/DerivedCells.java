@@ -2,8 +2,8 @@ package dev.weft.training.encoding;
 
 import java.util.function.ObjDoubleConsumer;
 
-/** A column that shows each value of another as a bag or as a vector. */
-interface DerivedCells extends Cells {
+/** A column that shows the values of another as bags or as vectors of its own. */
+public interface DerivedCells extends Cells {
     Cells original();
 
     @Override

@@ -2,6 +2,7 @@ package dev.weft.training.input.holdout;
 
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.ColumnSpelling;
+import dev.weft.training.encoding.DerivedCells;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.FittedTypes;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ObjDoubleConsumer;
-import java.util.stream.IntStream;
 
 /** A version's features among rows that may have been drawn under another definition. One that they lack, or have in another form, is NULL. */
 record FeaturesAtHand(List<SourceColumn> columns, RowPage page) {
@@ -42,21 +42,34 @@ record FeaturesAtHand(List<SourceColumn> columns, RowPage page) {
         List<SourceColumn> columns = new ArrayList<>();
         List<Cells> cells = new ArrayList<>();
         for (Feature feature : encoding.features()) {
-            Optional<Integer> position = Optional.ofNullable(positions.get(feature.column()))
-                    .filter(found -> hasItsLength(feature, rows, found));
+            Optional<Integer> position = Optional.ofNullable(positions.get(feature.column()));
             columns.add(position.map(drawn::get)
                     .orElse(new SourceColumn(feature.column(), "unknown", SourceColumn.Kind.UNSUPPORTED)));
-            cells.add(position.map(rows::column).orElse(new Nulls()));
+            Cells found = position.map(rows::column).orElse(new Nulls());
+            cells.add(
+                    feature instanceof Feature.Vector vector
+                            ? new OfOneLength(found, vector.elements().size())
+                            : found);
         }
         return new FeaturesAtHand(columns, new RowPage(rows.size(), cells));
     }
 
-    private static boolean hasItsLength(Feature feature, RowPage rows, int position) {
-        Cells cells = rows.column(position);
-        return !(feature instanceof Feature.Vector vector)
-                || IntStream.range(0, rows.size())
-                        .anyMatch(row -> !cells.isNull(row)
-                                && cells.length(row) == vector.elements().size());
+    /** What is a vector to this version may be a series to the other, with any length in each row. */
+    private record OfOneLength(Cells original, int elements) implements DerivedCells {
+        @Override
+        public boolean isNull(int row) {
+            return original.isNull(row) || original.length(row) != elements;
+        }
+
+        @Override
+        public int length(int row) {
+            return elements;
+        }
+
+        @Override
+        public void vector(int row, double[] into) {
+            original.vector(row, into);
+        }
     }
 
     private record Nulls() implements Cells {
