@@ -10,7 +10,7 @@ import java.lang.foreign.ValueLayout;
  * @param data starts at the first element
  * @param stride elements from the start of one row to the start of the next
  */
-public record Matrix(MemorySegment data, int rows, int cols, int stride) {
+public record Matrix(MemorySegment data, int rows, int cols, int stride) implements Values {
     public static final int ALIGNMENT = 64;
 
     /** A matrix of zeros that the garbage collector frees. */
@@ -35,6 +35,7 @@ public record Matrix(MemorySegment data, int rows, int cols, int stride) {
     }
 
     /** A part of this matrix that shares its memory. */
+    @Override
     public Matrix window(Rect part) {
         if (part.rows().to() > rows || part.cols().to() > cols) {
             throw new IndexOutOfBoundsException(part + " is outside " + rows + " x " + cols);
@@ -55,6 +56,7 @@ public record Matrix(MemorySegment data, int rows, int cols, int stride) {
         }
     }
 
+    @Override
     public void copyTo(Matrix target) {
         if (target.rows != rows || target.cols != cols) {
             throw new IllegalArgumentException("shapes differ");

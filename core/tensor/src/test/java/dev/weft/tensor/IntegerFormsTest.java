@@ -89,18 +89,6 @@ final class IntegerFormsTest {
                 .isLessThan(4.2);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {-133, -5, 100})
-    void atLessEffortAnIntegerTakesOneByte(int unit) {
-        Matrix values = floats(9, 531, () -> Math.scalb((double) random.nextInt(-127, 128), unit));
-        MemorySegment message = roomFor(values);
-        assertThat(MatrixCodec.encode(values, null, Effort.SPARSE, message)).isEqualTo(16 + 9 * (531 + 3));
-
-        Matrix decoded = floats(9, 531, () -> 5);
-        MatrixCodec.decode(message, decoded);
-        assertThat(decoded.data().mismatch(values.data())).isEqualTo(-1);
-    }
-
     @Test
     void damageIsRefusedOrStaysWithinTheMatrix() {
         Matrix values = floats(3, 300, () -> Math.max(0, Math.rint(28 * random.nextGaussian())));

@@ -12,6 +12,7 @@ import dev.weft.planner.task.Task;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.ViewBuffers;
 import dev.weft.planner.task.Work;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -33,7 +34,11 @@ public final class Dataflow {
     private static final double SHARE_IN_FLIGHT = 0.5;
 
     /** A rectangle that an operation reads or writes, in its value's coordinates, and the chunk of memory that holds it. */
-    public record Access(int chunk, Rect rect) {}
+    public record Access(int chunk, Rect rect, Quantization rounding) {
+        public boolean isRounded() {
+            return rounding != Quantization.NONE;
+        }
+    }
 
     /**
      * One run of a task, on some rows of the batch. A large product's operation computes only a strip of its columns.
@@ -183,7 +188,7 @@ public final class Dataflow {
         return receiver;
     }
 
-    /** Returns the views of each of a task's strips. A packed operand has no parts, so they differ only in what they write. */
+    /** Returns the views of each of a task's strips. A packed operand has no parts, so they differ only in what they write, and in a formula's inputs. */
     private List<List<View>> strips(Task task, int threads) {
         int count = task.stripCount(layout, threads);
         if (count == 1) {
@@ -191,11 +196,17 @@ public final class Dataflow {
         }
         View whole = task.write().orElseThrow();
         List<List<View>> strips = new ArrayList<>();
-        int multiple = ((Work.Multiply) task.work()).summation().columnAlignment() * (whole.wide() ? 2 : 1);
+        var multiply = (Work.Multiply) task.work();
+        int multiple = multiply.finish().isPresent()
+                ? Quantization.SEGMENT
+                : multiply.summation().columnAlignment() * (whole.wide() ? 2 : 1);
         for (Span cols : Rects.pieces(
                 whole.rect().cols(), Math.ceilDiv(whole.rect().cols().length(), count), multiple)) {
-            List<View> views = new ArrayList<>(task.reads());
-            views.add(new View(whole.value(), new Rect(whole.rect().rows(), cols), whole.sliced(), whole.wide()));
+            List<View> views = task.views();
+            views.subList(2, views.size())
+                    .replaceAll(view -> view.rect().cols().equals(whole.rect().cols())
+                            ? view.at(new Rect(view.rect().rows(), cols))
+                            : view);
             strips.add(views);
         }
         return strips;
@@ -206,7 +217,7 @@ public final class Dataflow {
         List<Access> accesses = new ArrayList<>();
         for (View view : views) {
             Rect rect = view.sliced() ? new Rect(rows, view.rect().cols()) : view.rect();
-            accesses.add(new Access(chunkOf(buffers.of(view), rect), rect));
+            accesses.add(new Access(chunkOf(buffers.of(view), rect), rect, view.rounding()));
         }
         Operation operation = new Operation(
                 operations.size(),

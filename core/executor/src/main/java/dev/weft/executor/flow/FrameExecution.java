@@ -1,16 +1,21 @@
 package dev.weft.executor.flow;
 
+import com.google.common.base.Suppliers;
 import dev.weft.executor.CriticalPath;
 import dev.weft.executor.flow.Dataflow.Access;
 import dev.weft.executor.flow.Dataflow.Operation;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.PinnedBlocks;
 import dev.weft.executor.memory.PooledMatrix;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.tensor.sparse.SparseWindow;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One execution of a dataflow: its counters, and the memory that is live. */
 public final class FrameExecution {
@@ -31,6 +36,10 @@ public final class FrameExecution {
     private final MemoryPool pool;
     private final int[] uses;
     private final MemoryPool.Block[] blocks;
+
+    /** The bytes of each chunk of rounded rows. Such a chunk has floats as well only if some segment of it has no scale. */
+    private final MemoryPool.Block[] roundedBlocks;
+
     private final PooledMatrix[] matrices;
     private final Packed[] packings;
     private final SparseRows[] nonZeros;
@@ -47,6 +56,7 @@ public final class FrameExecution {
         this.cells = new SlotTiles.Cell[waits.length];
         this.uses = flow.uses();
         this.blocks = new MemoryPool.Block[uses.length];
+        this.roundedBlocks = new MemoryPool.Block[uses.length];
         this.matrices = new PooledMatrix[uses.length];
         this.packings = new Packed[uses.length];
         this.nonZeros = new SparseRows[uses.length];
@@ -60,6 +70,34 @@ public final class FrameExecution {
         }
         PooledMatrix matrix = matrices[access.chunk()];
         return whole.equals(access.rect()) ? matrix : matrix.part(access.rect().within(whole));
+    }
+
+    /** The rounded rows that an access touches. Reading them needs no more memory, but writing them may. */
+    public RoundedRows rounded(Access access, boolean toWrite, PinnedBlocks pinnedBlocks) {
+        int chunk = access.chunk();
+        Rect whole = flow.chunkRect(chunk);
+        int rows = whole.rows().length();
+        int cols = whole.cols().length();
+        MemoryPool.Block block;
+        boolean hasFloats;
+        synchronized (this) {
+            if (roundedBlocks[chunk] == null) {
+                roundedBlocks[chunk] = pool.allocate(RoundedRows.bytes(rows, cols));
+                roundedBlocks[chunk].maySpill(() -> nextUse(chunk));
+            }
+            block = roundedBlocks[chunk];
+            hasFloats = blocks[chunk] != null;
+        }
+        pinnedBlocks.add(block, toWrite);
+        Supplier<Matrix> floats = Suppliers.memoize(() -> {
+            PooledMatrix all = held(new Access(chunk, whole, Quantization.NONE));
+            return toWrite ? pinnedBlocks.write(all) : pinnedBlocks.read(all);
+        });
+        if (hasFloats) {
+            var _ = floats.get();
+        }
+        return RoundedRows.in(block.memory(), rows, cols, access.rounding(), floats)
+                .window(access.rect().within(whole));
     }
 
     /** Uses a matrix made by an earlier frame as it is, if it is all that the chunk is to contain. */
@@ -106,6 +144,9 @@ public final class FrameExecution {
                 nonZeros[access.chunk()] = null;
                 if (blocks[access.chunk()] != null) {
                     blocks[access.chunk()].release();
+                }
+                if (roundedBlocks[access.chunk()] != null) {
+                    roundedBlocks[access.chunk()].release();
                 }
             }
         }

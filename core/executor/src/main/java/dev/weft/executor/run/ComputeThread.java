@@ -15,21 +15,30 @@ import dev.weft.language.Operator;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.ShiftedColumns;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
+import dev.weft.tensor.Values;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.FinishedProducts;
 import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.product.Transposes;
 import dev.weft.tensor.sparse.SparseProducts;
 import dev.weft.tensor.wire.MatrixCodec;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** One thread's loop, which takes the most urgent operation and calls its kernel. */
 final class ComputeThread {
@@ -97,12 +106,30 @@ final class ComputeThread {
         }
     }
 
+    /** Rounded rows are widened into a copy, for the kernels that take only floats. */
     private Matrix read(FrameExecution frameExecution, Access access) {
-        return pinnedBlocks.read(frameExecution.held(access));
+        if (!access.isRounded()) {
+            return pinnedBlocks.read(frameExecution.held(access));
+        }
+        Matrix floats = pinnedBlocks.temporary(pool, access.rect());
+        frameExecution.rounded(access, false, pinnedBlocks).copyTo(floats);
+        return floats;
+    }
+
+    private Values readAsHeld(FrameExecution frameExecution, Access access) {
+        return access.isRounded() ? frameExecution.rounded(access, false, pinnedBlocks) : read(frameExecution, access);
+    }
+
+    private Values operand(FrameExecution frameExecution, Access access, Quantization packing) {
+        return packing == Quantization.NONE ? read(frameExecution, access) : readAsHeld(frameExecution, access);
     }
 
     private Matrix write(FrameExecution frameExecution, Access access) {
         return pinnedBlocks.write(frameExecution.held(access));
+    }
+
+    private Values writeAsHeld(FrameExecution frameExecution, Access access) {
+        return access.isRounded() ? frameExecution.rounded(access, true, pinnedBlocks) : write(frameExecution, access);
     }
 
     private void run(ReadyOperation readyOperation) {
@@ -112,52 +139,10 @@ final class ComputeThread {
         Access last = accesses.getLast();
         switch (readyOperation.work()) {
             case Work.Pack pack -> pack(frameExecution, pack, first, last);
-            case Work.Multiply(var terms, var summation, var _)
-            when readyOperation.operation().task().writesWide() ->
-                Products.multiplyPartial(
-                        frameExecution.packed(first, pinnedBlocks),
-                        Span.of(last.rect().rows().length()),
-                        frameExecution.packed(accesses.get(1), pinnedBlocks),
-                        readyOperation.operation().strip(),
-                        write(frameExecution, last),
-                        continuesOwnSums(readyOperation),
-                        summation,
-                        terms.from());
-            case Work.MultiplyUnpacked(var product, var terms, var _)
-            when readyOperation.operation().task().writesWide() ->
-                Products.multiplyPartial(
-                        read(frameExecution, first),
-                        product.transposeLeft(),
-                        read(frameExecution, accesses.get(1)),
-                        product.transposeRight(),
-                        write(frameExecution, last),
-                        continuesOwnSums(readyOperation),
-                        product.summation(),
-                        terms.from());
+            case Work.Multiply multiply -> multiply(readyOperation, multiply);
+            case Work.MultiplyUnpacked multiply -> multiply(readyOperation, multiply);
             case Work.AddSums _ -> PartialSums.add(read(frameExecution, first), write(frameExecution, last));
             case Work.FinishSums _ -> PartialSums.finish(read(frameExecution, first), write(frameExecution, last));
-            case Work.Multiply multiply -> {
-                Matrix sums = write(frameExecution, last);
-                Products.multiply(
-                        frameExecution.packed(first, pinnedBlocks),
-                        Span.of(sums.rows()),
-                        frameExecution.packed(accesses.get(1), pinnedBlocks),
-                        readyOperation.operation().strip(),
-                        sums,
-                        multiply.continues() || continuesOwnSums(readyOperation),
-                        multiply.summation(),
-                        multiply.terms().from());
-            }
-            case Work.MultiplyUnpacked(var product, var terms, boolean continues) ->
-                Products.multiply(
-                        read(frameExecution, first),
-                        product.transposeLeft(),
-                        read(frameExecution, accesses.get(1)),
-                        product.transposeRight(),
-                        write(frameExecution, last),
-                        continues || continuesOwnSums(readyOperation),
-                        product.summation(),
-                        terms.from());
             case Work.MultiplySparse(var product, var terms, var _, boolean continues) ->
                 SparseProducts.multiply(
                         frameExecution.sparse(first),
@@ -167,12 +152,20 @@ final class ComputeThread {
                         continues || continuesOwnSums(readyOperation),
                         product.summation(),
                         terms.from());
-            case Work.Compute(var apply) -> compute(readyOperation, apply);
+            case Work.Compute(var apply) ->
+                formulaOf(apply)
+                        .apply(
+                                inputs(frameExecution, accesses.subList(0, accesses.size() - 1))
+                                        .toArray(Values[]::new),
+                                parametersOf(apply, readyOperation),
+                                writeAsHeld(frameExecution, last),
+                                last.rect().rows().from(),
+                                last.rect().cols().from());
             case Work.Aggregate(var reduce, boolean continues) -> {
                 if (reduce.over() == Operator.Axis.ROWS) {
                     Folds.rows(
                             reduce.fold(),
-                            read(frameExecution, first),
+                            readAsHeld(frameExecution, first),
                             write(frameExecution, last),
                             continues || continuesOwnSums(readyOperation));
                 } else {
@@ -212,6 +205,8 @@ final class ComputeThread {
                 if (receive.continues()) {
                     Matrix gate = accesses.size() > 1 ? read(frameExecution, first) : null;
                     MatrixCodec.decodeSums(readyOperation.message().bytes(), gate, write(frameExecution, last), true);
+                } else if (last.isRounded()) {
+                    receive(readyOperation.message().bytes(), frameExecution.rounded(last, true, pinnedBlocks));
                 } else {
                     MatrixCodec.decode(readyOperation.message().bytes(), write(frameExecution, last));
                 }
@@ -243,7 +238,7 @@ final class ComputeThread {
     }
 
     private void pack(FrameExecution frameExecution, Work.Pack pack, Access source, Access target) {
-        Matrix matrix = read(frameExecution, source);
+        Values matrix = operand(frameExecution, source, pack.quantization());
         int rows = pack.transpose() ? matrix.cols() : matrix.rows();
         int cols = pack.transpose() ? matrix.rows() : matrix.cols();
         MemoryPool.Block block = pool.allocate(
@@ -256,39 +251,147 @@ final class ComputeThread {
         frameExecution.setPacked(target, block, skipsZeros && !pack.left() ? Products.skippingZeros(packed) : packed);
     }
 
-    private void compute(ReadyOperation readyOperation, Operator.Apply apply) {
+    private void multiply(ReadyOperation readyOperation, Work.MultiplyUnpacked multiply) {
+        FrameExecution frameExecution = readyOperation.pass();
         List<Access> accesses = readyOperation.operation().accesses();
-        Matrix[] inputs = new Matrix[accesses.size() - 1];
-        for (int input = 0; input < inputs.length; input++) {
-            inputs[input] = read(readyOperation.pass(), accesses.get(input));
+        Operator.Product product = multiply.product();
+        Summation summation = product.summation();
+        Values left = operand(frameExecution, accesses.get(0), summation.left());
+        Values right = operand(frameExecution, accesses.get(1), summation.right());
+        Matrix sums = write(frameExecution, accesses.getLast());
+        boolean continues = multiply.continues() || continuesOwnSums(readyOperation);
+        int firstTerm = multiply.terms().from();
+        if (readyOperation.operation().task().writesWide()) {
+            Products.multiplyPartial(
+                    left,
+                    product.transposeLeft(),
+                    right,
+                    product.transposeRight(),
+                    sums,
+                    continues,
+                    summation,
+                    firstTerm);
+        } else {
+            Products.multiply(
+                    left,
+                    product.transposeLeft(),
+                    right,
+                    product.transposeRight(),
+                    sums,
+                    continues,
+                    summation,
+                    firstTerm);
         }
+    }
+
+    private void multiply(ReadyOperation readyOperation, Work.Multiply multiply) {
+        FrameExecution frameExecution = readyOperation.pass();
+        List<Access> accesses = readyOperation.operation().accesses();
+        Access result = accesses.getLast();
+        Packed left;
+        Span rows = Span.of(result.rect().rows().length());
+        if (accesses.getFirst().isRounded()) {
+            RoundedRows rounded = frameExecution.rounded(accesses.getFirst(), false, pinnedBlocks);
+            left = rounded.operand();
+            rows = rounded.operandRows();
+        } else {
+            left = frameExecution.packed(accesses.getFirst(), pinnedBlocks);
+        }
+        Packed right = frameExecution.packed(accesses.get(1), pinnedBlocks);
+        Span cols = readyOperation.operation().strip();
+        Summation summation = multiply.summation();
+        int firstTerm = multiply.terms().from();
+        boolean continues = multiply.continues() || continuesOwnSums(readyOperation);
+        if (multiply.finish().isPresent()) {
+            Work.Finish finish = multiply.finish().get();
+            List<Values> inputs = inputs(frameExecution, accesses.subList(2, accesses.size() - 1));
+            Matrix earlier = finish.continues() ? (Matrix) inputs.remove(finish.input()) : null;
+            FinishedProducts.multiply(
+                    left, rows, right, cols, earlier, summation, firstTerm, finisher(readyOperation, finish, inputs));
+        } else if (readyOperation.operation().task().writesWide()) {
+            Products.multiplyPartial(
+                    left, rows, right, cols, write(frameExecution, result), continues, summation, firstTerm);
+        } else {
+            Products.multiply(left, rows, right, cols, write(frameExecution, result), continues, summation, firstTerm);
+        }
+    }
+
+    /** Applies a formula to each tile of a product's sums, and to the same part of its other inputs. */
+    private BiConsumer<Rect, Matrix> finisher(ReadyOperation readyOperation, Work.Finish finish, List<Values> others) {
+        Access result = readyOperation.operation().accesses().getLast();
+        Values out = writeAsHeld(readyOperation.pass(), result);
+        Elementwise formula = formulaOf(finish.apply());
+        double[] parameters = parametersOf(finish.apply(), readyOperation);
+        Values[] inputs = new Values[others.size() + 1];
+        return (tile, sums) -> {
+            inputs[finish.input()] = sums;
+            for (int other = 0; other < others.size(); other++) {
+                Values input = others.get(other);
+                inputs[other < finish.input() ? other : other + 1] = input.window(new Rect(
+                        input.rows() == 1 ? Span.of(1) : tile.rows(), input.cols() == 1 ? Span.of(1) : tile.cols()));
+            }
+            formula.apply(
+                    inputs,
+                    parameters,
+                    out.window(tile),
+                    result.rect().rows().from() + tile.rows().from(),
+                    result.rect().cols().from() + tile.cols().from());
+        };
+    }
+
+    private List<Values> inputs(FrameExecution frameExecution, List<Access> accesses) {
+        List<Values> inputs = new ArrayList<>();
+        for (Access access : accesses) {
+            inputs.add(readAsHeld(frameExecution, access));
+        }
+        return inputs;
+    }
+
+    private static double[] parametersOf(Operator.Apply apply, ReadyOperation readyOperation) {
         double[] parameters = new double[apply.parameters().size()];
         for (int parameter = 0; parameter < parameters.length; parameter++) {
             parameters[parameter] = apply.parameters().get(parameter).at(readyOperation.iteration());
         }
+        return parameters;
+    }
+
+    private Elementwise formulaOf(Operator.Apply apply) {
         if (formulas.size() > FORMULAS_CACHED_MAX) {
             formulas.clear();
         }
-        Rect rect = accesses.getLast().rect();
-        formulas.computeIfAbsent(apply, _ -> Elementwise.compile(apply.formula()))
-                .apply(
-                        inputs,
-                        parameters,
-                        write(readyOperation.pass(), accesses.getLast()),
-                        rect.rows().from(),
-                        rect.cols().from());
+        return formulas.computeIfAbsent(apply, _ -> Elementwise.compile(apply.formula()));
+    }
+
+    private void receive(MemorySegment message, RoundedRows target) {
+        Optional<RoundedRows> sent = MatrixCodec.roundedIn(message, target);
+        if (sent.isPresent()) {
+            sent.get().copyTo(target);
+        } else {
+            Matrix floats = pinnedBlocks.temporary(pool, Rect.of(target.rows(), target.cols()));
+            MatrixCodec.decode(message, floats);
+            target.round(floats);
+        }
     }
 
     private void send(ReadyOperation readyOperation, Work.Send send) {
         List<Access> accesses = readyOperation.operation().accesses();
-        Matrix values = read(readyOperation.pass(), accesses.getFirst());
-        Matrix gate = accesses.size() > 1 ? read(readyOperation.pass(), accesses.get(1)) : null;
-        MemoryPool.Block block = pool.allocate(MatrixCodec.maxBytes(values.rows(), values.cols()));
         Task task = readyOperation.operation().task();
-        int length = BlockMessage.checkedLength(
-                task.reads().getFirst().wide()
-                        ? MatrixCodec.encodeSums(values, gate, block.memory())
-                        : MatrixCodec.encode(values, gate, effort, block.memory()));
+        MemoryPool.Block block;
+        long written;
+        if (effort != MatrixCodec.Effort.TIGHT
+                && readAsHeld(readyOperation.pass(), accesses.getFirst()) instanceof RoundedRows rounded
+                && rounded.isSelfContained()) {
+            block = pool.allocate(MatrixCodec.length(rounded));
+            written = MatrixCodec.encode(rounded, block.memory());
+        } else {
+            Matrix values = read(readyOperation.pass(), accesses.getFirst());
+            Matrix gate = accesses.size() > 1 ? read(readyOperation.pass(), accesses.get(1)) : null;
+            block = pool.allocate(MatrixCodec.maxBytes(values.rows(), values.cols()));
+            written = task.reads().getFirst().wide()
+                    ? MatrixCodec.encodeSums(values, gate, block.memory())
+                    : MatrixCodec.encode(values, gate, effort, block.memory());
+        }
+        int length = BlockMessage.checkedLength(written);
         block.trim(length);
         int row = readyOperation.operation().rows().from();
         int checksum = LinkProtocol.checksum(block.memory().asSlice(0, length));

@@ -1,5 +1,6 @@
 package dev.weft.planner.cost;
 
+import dev.weft.language.Operator;
 import dev.weft.planner.frame.ValueProperties;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
@@ -232,7 +233,10 @@ public final class Estimator {
             case Work.Multiply multiply -> {
                 boolean streamsBytes = multiply.summation().quantizes() && task.granularity() != Granularity.GROUP;
                 yield task.flops() / speedOf(multiply.summation())
-                        + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices) / (streamsBytes ? Float.BYTES : 1);
+                        + FLOPS_PER_WEIGHT_STREAMED * streamed(task, slices) / (streamsBytes ? Float.BYTES : 1)
+                        + (multiply.finish().isPresent()
+                                ? flopsOfFormula(multiply.finish().get().apply(), task, 2)
+                                : 0);
             }
             case Work.MultiplyUnpacked multiply ->
                 task.flops() / speedOf(multiply.product().summation())
@@ -247,9 +251,7 @@ public final class Estimator {
             }
             case Work.Fetch fetch when fetch.sparse() -> FLOPS_PER_SPARSE_ENTRY * fetch.density() * written;
             case Work.Pack _ -> FLOPS_PER_ELEMENT_PACKED * written;
-            case Work.Compute(var apply) ->
-                Math.max(
-                        FLOPS_PER_ELEMENT_TOUCHED * (written + read(task)), flopsPerElement(apply.formula()) * written);
+            case Work.Compute(var apply) -> flopsOfFormula(apply, task, 0);
             case Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _, Work.Fetch _ ->
                 FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
             case Work.AddSums _, Work.FinishSums _ -> FLOPS_PER_ELEMENT_TOUCHED * (written + read(task));
@@ -264,6 +266,16 @@ public final class Estimator {
 
     private static double speedOf(Summation summation) {
         return summation.quantizes() ? INTEGER_SPEEDUP : 1;
+    }
+
+    private static double flopsOfFormula(Operator.Apply apply, Task task, int firstInput) {
+        View write = task.write().orElseThrow();
+        double bytes = write.bytes();
+        for (int input = firstInput; input < task.reads().size(); input++) {
+            bytes += task.reads().get(input).bytes();
+        }
+        return Math.max(
+                FLOPS_PER_ELEMENT_TOUCHED * bytes / Float.BYTES, flopsPerElement(apply.formula()) * write.elements());
     }
 
     /** A long formula, such as an optimizer's, is bound by its own arithmetic and not by memory. */

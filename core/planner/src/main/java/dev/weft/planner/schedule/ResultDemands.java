@@ -55,7 +55,7 @@ final class ResultDemands {
         return boxes;
     }
 
-    private static Span widened(Span span, int multiple, int end) {
+    static Span widened(Span span, int multiple, int end) {
         return new Span(span.from() / multiple * multiple, (int)
                 Math.min(end, (long) Math.ceilDiv(span.to(), multiple) * multiple));
     }

@@ -18,6 +18,7 @@ import dev.weft.planner.place.WorkBox;
 import dev.weft.planner.task.Granularity;
 import dev.weft.planner.task.View;
 import dev.weft.planner.task.Work;
+import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
@@ -74,6 +75,7 @@ final class TaskGenerator {
     private final TaskPositions taskPositions;
     private final ValueProperties properties;
     private final TaskList tasks;
+    private final RoundOnce roundOnce;
 
     private TaskGenerator(
             Frame frame, Layout layout, OperatorPlacement placement, List<Outlet> outlets, IntPredicate nodes) {
@@ -86,6 +88,8 @@ final class TaskGenerator {
         this.taskPositions = new TaskPositions(frame, layout.grain());
         this.properties = new ValueProperties(operators);
         this.tasks = new TaskList(nodes, operators.size());
+        outlets.forEach(outlet -> leaving.add(outlet.operator()));
+        this.roundOnce = new RoundOnce(operators, placement, taskPositions, leaving);
     }
 
     static Schedule lower(
@@ -103,7 +107,6 @@ final class TaskGenerator {
 
     private void collectDemands() {
         for (Outlet outlet : outlets) {
-            leaving.add(outlet.operator());
             outlet.tiles().forEach(tile -> demands.add(outlet.operator(), Part.of(tile)));
         }
         for (int id = operators.size() - 1; id >= 0; id--) {
@@ -115,7 +118,9 @@ final class TaskGenerator {
                 List<Rect> operands = Operands.of(operator, box, operators);
                 for (int input = 0; input < operands.size(); input++) {
                     Turns turns = shape(inputs.get(input)).batched() ? box.turns() : Turns.ALL;
-                    demands.add(inputs.get(input), new Part(operands.get(input), box.node(), turns));
+                    demands.add(
+                            inputs.get(input),
+                            new Part(roundOnce.toHold(inputs.get(input), operands.get(input)), box.node(), turns));
                 }
             }
         }
@@ -142,8 +147,7 @@ final class TaskGenerator {
         }
         if (!placement.isFree(id)) {
             for (Link link : ends) {
-                View view =
-                        new View(link.value(), link.box().result(), shape(id).batched());
+                View view = view(id, link.box().result(), shape(id).batched()).in(link.value());
                 tasks.deliver(
                         view,
                         link.pieces(),
@@ -175,7 +179,7 @@ final class TaskGenerator {
                     View.ofSums(sums.get(hop.from()), hop.rect(), sliced),
                     hop,
                     gate.filter(_ -> gated.contains(hop.from()) && gated.contains(hop.to()))
-                            .map(known -> new View(values[known], hop.rect(), sliced)));
+                            .map(known -> view(known, hop.rect(), sliced)));
         }
         List<Link> ends = new ArrayList<>();
         for (SumRoutes.End end : routes.ends()) {
@@ -289,7 +293,8 @@ final class TaskGenerator {
                         alignment.rows());
             case Operator.Apply _ -> cols = Rects.pieces(result.cols(), layout.pieceWidth(), alignment.cols());
             case Operator.Product product
-            when product.shape().batched() -> cols = piecesOfOneMessage(result, next, alignment);
+            when product.shape().batched() ->
+                cols = piecesOfOneMessage(result, next, next.isEmpty() ? roundOnce.alignmentOfSums(id) : alignment);
             case Operator.Product product -> {
                 cols = Rects.pieces(result.cols(), Math.min(layout.pieceWidth(), PIECE_WIDTH_MAX), alignment.cols());
                 // A sum passes from replica to replica, and they can all be busy only if it has more pieces than that.
@@ -333,15 +338,20 @@ final class TaskGenerator {
                 ? product.summation().bitsAfter(from.exit())
                 : Summation.FLOAT32_BITS;
         Optional<Integer> gate = gateOf(id)
-                .filter(operator -> demands.covers(operator, from.box().result(), sender))
-                .map(operator -> values[operator]);
+                .filter(operator -> demands.covers(operator, from.box().result(), sender));
         for (Rect piece : from.pieces()) {
             if (piece.overlaps(to.box().result())) {
                 View sums = new View(
                         from.value(),
                         piece.intersect(to.box().result()),
                         shape(id).batched());
-                tasks.pass(sums, sender, to.value(), to.box().node(), gate.map(sums::in), bits);
+                tasks.pass(
+                        sums,
+                        sender,
+                        to.value(),
+                        to.box().node(),
+                        gate.map(known -> view(known, sums.rect(), sums.sliced())),
+                        bits);
             }
         }
     }
@@ -353,13 +363,13 @@ final class TaskGenerator {
         boolean sliced = granularity != Granularity.ONCE && operator.shape().batched();
         View write = placement.routes(id).isPresent()
                 ? View.ofSums(value, piece.result(), sliced)
-                : new View(value, piece.result(), sliced);
+                : view(id, piece.result(), sliced).in(value);
         List<Rect> operands = Operands.of(operator, piece, operators);
         List<View> reads = new ArrayList<>();
         List<Integer> inputs = operator.inputs();
         for (int index = 0; index < operands.size(); index++) {
             int input = inputs.get(index);
-            reads.add(new View(values[input], operands.get(index), taskPositions.slices(id, index, input)));
+            reads.add(view(input, operands.get(index), taskPositions.slices(id, index, input)));
         }
         Work work = switch (operator) {
             case Operator.Read(var _, Slot slot) -> new Work.Import(slot);
@@ -390,12 +400,23 @@ final class TaskGenerator {
                         product.transposeRight(),
                         reversed,
                         product.summation().right());
-                reads.set(0, tasks.packed(node, reads.get(0), left, granularity));
+                if (left.transpose()
+                        || !reads.get(0).isRounded()
+                        || reads.get(0).rounding() != left.quantization()) {
+                    reads.set(0, tasks.packed(node, reads.get(0), left, granularity));
+                }
                 reads.set(1, tasks.packed(node, reads.get(1), right, granularity));
-                yield new Work.Multiply(piece.inner(), product.summation(), continues);
+                yield new Work.Multiply(piece.inner(), product.summation(), continues, Optional.empty());
             }
         };
         tasks.add(work, node, granularity, piece.turns(), reads, write);
+        if (operator instanceof Operator.Apply) {
+            roundOnce.sumsOf(id).ifPresent(tasks::fuseWithProduct);
+        }
+    }
+
+    private View view(int id, Rect rect, boolean sliced) {
+        return new View(values[id], rect, sliced, false, roundOnce.roundingOf(id));
     }
 
     /** The share of an operator's elements that are held: 1, unless they are a batch of which the zeros are left out. */
@@ -415,13 +436,15 @@ final class TaskGenerator {
     private Optional<Integer> overwritable(int id) {
         Operator operator = operators.get(id);
         if (!(operator instanceof Operator.Apply || operator instanceof Operator.Orthogonalize)
-                || placement.isFree(id)) {
+                || placement.isFree(id)
+                || roundOnce.roundingOf(id) != Quantization.NONE) {
             return Optional.empty();
         }
         return operator.inputs().stream()
                 .filter(input -> !placement.isFree(input)
                         && !(operators.get(input) instanceof Operator.Read)
                         && !leaving.contains(input)
+                        && roundOnce.roundingOf(input) == Quantization.NONE
                         && shape(input).equals(operator.shape())
                         && placement.consumers(input).size() == 1
                         && new HashSet<>(placement.tiles(input)).containsAll(placement.tiles(id)))

@@ -15,6 +15,7 @@ import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Collects the tasks of some nodes. Transfers are numbered alike whichever nodes those are, so that both ends agree. Each
@@ -56,11 +58,32 @@ final class TaskList {
         }
     }
 
+    private record Product(int node, View sums, Turns turns) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Product that
+                    && node == that.node
+                    && sums.value() == that.sums.value()
+                    && sums.rect().equals(that.sums.rect())
+                    && turns.seats().equals(that.turns.seats());
+        }
+
+        @Override
+        public int hashCode() {
+            return (sums.rect().hashCode() * 31 + sums.value()) * 8191 + node;
+        }
+    }
+
     private record Packed(View view, int phase) {}
 
     private final IntPredicate wanted;
     private final List<Task> tasks = new ArrayList<>();
     private final Map<Packing, Packed> packings = new HashMap<>();
+
+    /** The positions of the tasks that multiply micro-batches, and of those that a later task has taken in. */
+    private final Map<Product, Integer> products = new HashMap<>();
+
+    private final BitSet fused = new BitSet();
     private final int transfersPerOperator;
     private int values;
     private int transfers;
@@ -73,7 +96,10 @@ final class TaskList {
     }
 
     List<Task> tasks() {
-        return tasks;
+        return IntStream.range(0, tasks.size())
+                .filter(position -> !fused.get(position))
+                .mapToObj(tasks::get)
+                .toList();
     }
 
     boolean wants(int node) {
@@ -96,8 +122,40 @@ final class TaskList {
     void add(Work work, int node, Granularity granularity, Turns turns, List<View> reads, View write) {
         Cancellation.pass();
         if (wants(node)) {
+            if (work instanceof Work.Multiply && write.sliced()) {
+                products.put(new Product(node, write, turns), tasks.size());
+            }
             tasks.add(new Task(work, node, taskPosition, granularity, turns, reads, Optional.of(write)));
         }
+    }
+
+    /** Has the formula that was just added take the place of the task that makes one of its inputs, if that is a product of the same size. */
+    void fuseWithProduct(int input) {
+        Task formula = tasks.getLast();
+        Integer position =
+                products.remove(new Product(formula.node(), formula.reads().get(input), formula.turns()));
+        if (position == null) {
+            return;
+        }
+        Task product = tasks.get(position);
+        fused.set(position);
+        var multiply = (Work.Multiply) product.work();
+        List<View> reads = new ArrayList<>(product.reads());
+        reads.addAll(formula.reads());
+        if (!multiply.continues()) {
+            reads.remove(product.reads().size() + input);
+        }
+        var finish = new Work.Finish(((Work.Compute) formula.work()).apply(), input, multiply.continues());
+        tasks.set(
+                tasks.size() - 1,
+                new Task(
+                        new Work.Multiply(multiply.terms(), multiply.summation(), false, Optional.of(finish)),
+                        formula.node(),
+                        formula.origin(),
+                        formula.granularity(),
+                        formula.turns(),
+                        reads,
+                        formula.write()));
     }
 
     void addReader(Work work, int node, View read) {
@@ -149,7 +207,7 @@ final class TaskList {
         for (Span rows :
                 Rects.cut(piece.rect().rows(), takers, taker -> taker.rect().rows())) {
             for (Span cols : colCuts) {
-                View cell = new View(box.value(), new Rect(rows, cols), box.sliced());
+                View cell = box.at(new Rect(rows, cols));
                 List<Integer> route = route(cell.rect(), takers);
                 if (!route.isEmpty()) {
                     send(cell, piece.node(), piece.turns(), box.value(), route, Optional.empty(), form);

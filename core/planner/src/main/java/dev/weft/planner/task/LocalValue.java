@@ -42,8 +42,7 @@ public final class LocalValue {
                 value.writers.add(position);
                 value.bytes += inPlace
                         ? 0
-                        : (long) (task.turns().share()
-                                * task.write().get().rect().bytes());
+                        : (long) (task.turns().share() * task.write().get().bytes());
             }
         }
         return values;

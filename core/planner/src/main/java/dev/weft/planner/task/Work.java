@@ -8,6 +8,7 @@ import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
 import java.util.List;
+import java.util.Optional;
 
 /** What a task does with the views that it reads and writes. */
 public sealed interface Work {
@@ -23,8 +24,21 @@ public sealed interface Work {
      */
     record Pack(boolean left, boolean transpose, boolean reversed, Quantization quantization) implements Work {}
 
-    /** @param terms the part of the inner index that it adds up */
-    record Multiply(Span terms, Summation summation, boolean continues) implements Work {}
+    /**
+     * Its left operand is packed, or is a view that is {@linkplain View#isRounded rounded}.
+     *
+     * @param terms the part of the inner index that it adds up
+     * @param finish what becomes of the sums, unless they are what it writes
+     */
+    record Multiply(Span terms, Summation summation, boolean continues, Optional<Finish> finish) implements Work {}
+
+    /**
+     * A formula that takes a product's sums while they are in the cache. The task reads its inputs after the two operands.
+     *
+     * @param input the one that stands for the sums
+     * @param continues whether that input is read too, for the sums of earlier terms
+     */
+    record Finish(Operator.Apply apply, int input, boolean continues) {}
 
     /** A product that packs its own operands, bit by bit, and keeps nothing. */
     record MultiplyUnpacked(Operator.Product product, Span terms, boolean continues) implements Work {}

@@ -15,6 +15,7 @@ import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.RoundedRows;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
@@ -71,6 +72,13 @@ final class IntegerExercises {
         return () -> {
             for (Matrix input : inputs) {
                 formula.apply(new Matrix[] {input}, new double[0], input, 0, 0);
+                int rows = input.rows();
+                MemorySegment room = bytes(RoundedRows.bytes(rows, input.cols()));
+                RoundedRows rounded = RoundedRows.in(room, rows, input.cols(), Quantization.UNSIGNED, () -> input);
+                formula.apply(new Matrix[] {input}, new double[0], rounded, 0, 0);
+                RoundedRows.in(room, rows, input.cols(), Quantization.SIGNED, () -> input)
+                        .copyTo(input);
+                rounded.copyTo(input);
             }
         };
     }

@@ -5,6 +5,9 @@ import dev.weft.tensor.Formula.BinaryFunction;
 import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Quantization;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.Values;
+import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.raw.HashCounters;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
@@ -62,13 +65,16 @@ public final class Elementwise {
      * Computes every element of {@code out}, which may be the very same window as an input.
      *
      * @param inputs each has the shape of {@code out}, or one row or column that is repeated
+     * @param out floats, or else rows that are rounded as the formula's last function says
      * @param rowOrigin where {@code out} lies in the whole matrix, for random numbers
      */
-    public void apply(Matrix[] inputs, double[] parameters, Matrix out, int rowOrigin, int colOrigin) {
+    public void apply(Values[] inputs, double[] parameters, Values out, int rowOrigin, int colOrigin) {
         if (sharesScales && colOrigin % Quantization.SEGMENT != 0) {
             throw new IllegalArgumentException("column " + colOrigin + " is inside a segment");
         }
-        long to = Raw.address(out);
+        // Rounding into bytes takes the place of the last step.
+        int evaluated = out instanceof RoundedRows rounded ? stepsBefore(rounded.quantization()) : steps.length;
+        long to = out instanceof Matrix floats ? Raw.address(floats) : 0;
         // Each step has a slot for its strip. After them come a spare strip and the address of each step's values.
         long slots = SLOTS.take((steps.length + 1L) * (SLOT_BYTES + Long.BYTES)).address();
         long spare = slots + (long) steps.length * SLOT_BYTES;
@@ -81,9 +87,8 @@ public final class Elementwise {
                 int cols = Math.min(STRIP, out.cols() - col);
                 int rowBytes = cols * Float.BYTES;
                 int bytes = rows * rowBytes;
-                long values = 0;
-                for (int i = 0; i < steps.length; i++) {
-                    values = slots + (long) i * SLOT_BYTES;
+                for (int i = 0; i < evaluated; i++) {
+                    long values = slots + (long) i * SLOT_BYTES;
                     Step step = steps[i];
                     if (step instanceof Binary(var function, int left, int right)) {
                         Strips.apply(function, valuesOf(addresses, left), valuesOf(addresses, right), values, bytes);
@@ -101,12 +106,23 @@ public final class Elementwise {
                     }
                     Raw.ALL.set(Raw.LONG, addresses + (long) i * Long.BYTES, values);
                 }
-                int rowsAtOnce = out.stride() == cols ? rows : 1;
-                for (int next = 0; next < rows; next += rowsAtOnce) {
-                    Strips.store(
-                            values + (long) next * rowBytes,
-                            to + out.byteOffset(row + next, col),
-                            rowsAtOnce * rowBytes);
+                if (out instanceof Matrix floats) {
+                    int rowsAtOnce = floats.stride() == cols ? rows : 1;
+                    for (int next = 0; next < rows; next += rowsAtOnce) {
+                        Strips.store(
+                                valuesOf(addresses, evaluated - 1) + (long) next * rowBytes,
+                                to + floats.byteOffset(row + next, col),
+                                rowsAtOnce * rowBytes);
+                    }
+                } else {
+                    Unary last = (Unary) steps[evaluated];
+                    ((RoundedRows) out)
+                            .round(
+                                    new Span(row, row + rows),
+                                    new Span(col, col + cols),
+                                    valuesOf(addresses, last.operand()),
+                                    rowBytes,
+                                    last.function() == UnaryFunction.INT8_RECTIFIED);
                 }
             }
         }
@@ -114,8 +130,15 @@ public final class Elementwise {
         Reference.reachabilityFence(out);
     }
 
+    private int stepsBefore(Quantization rounding) {
+        if (steps[steps.length - 1] instanceof Unary last && last.function().quantization() == rounding) {
+            return steps.length - 1;
+        }
+        throw new IllegalArgumentException("the formula does not end in a rounding of the kind " + rounding);
+    }
+
     /** Checks the inputs, and fills the strips that never change. */
-    private void prepare(Matrix[] inputs, double[] parameters, Matrix out, long slots, int bytes) {
+    private void prepare(Values[] inputs, double[] parameters, Values out, long slots, int bytes) {
         for (int i = 0; i < steps.length; i++) {
             long slot = slots + (long) i * SLOT_BYTES;
             if (steps[i] instanceof Leaf(Formula.Constant(float value))) {
@@ -123,9 +146,11 @@ public final class Elementwise {
             } else if (steps[i] instanceof Leaf(Formula.Parameter(int index))) {
                 Raw.fillVectors(slot, bytes, (float) parameters[index]);
             } else if (steps[i] instanceof Leaf(Formula.Input(int index))) {
-                Matrix input = inputs[index];
+                Values input = inputs[index];
                 Raw.requireShape(input, input.rows() == 1 ? 1 : out.rows(), input.cols() == 1 ? 1 : out.cols());
-                Raw.address(input);
+                if (input instanceof Matrix floats) {
+                    Raw.address(floats);
+                }
             }
         }
     }
@@ -135,6 +160,24 @@ public final class Elementwise {
     }
 
     /** The address of whole vectors that hold a strip of the input: in place if possible, or else in the slot. */
+    private static long read(Values input, int row, int rows, int col, int cols, long slot) {
+        if (!(input instanceof RoundedRows rounded)) {
+            return read((Matrix) input, row, rows, col, cols, slot);
+        }
+        int rowBytes = cols * Float.BYTES;
+        Raw.fillVectors(slot + rows * rowBytes / Raw.VECTOR_BYTES * Raw.VECTOR_BYTES, 1, 0);
+        int rowsAtOnce = input.rows() == 1 || input.cols() == 1 ? 1 : rows;
+        for (int next = 0; next < rows; next += rowsAtOnce) {
+            long to = slot + (long) next * rowBytes;
+            Span some = Span.of(rowsAtOnce).shift(input.rows() == 1 ? 0 : row + next);
+            rounded.widen(some, input.cols() == 1 ? Span.of(1) : new Span(col, col + cols), to, rowBytes);
+            if (input.cols() == 1) {
+                Raw.fillVectors(to, rowBytes, Raw.getFloat(to));
+            }
+        }
+        return slot;
+    }
+
     private static long read(Matrix input, int row, int rows, int col, int cols, long slot) {
         long step = input.rows() == 1 ? 0 : Raw.strideBytes(input);
         long from = input.data().address() + row * step;

@@ -1,5 +1,6 @@
 package dev.weft.tensor.fold;
 
+import static dev.weft.tensor.Quantization.SEGMENT;
 import static dev.weft.tensor.raw.Raw.ALL;
 import static dev.weft.tensor.raw.Raw.FLOATS;
 import static dev.weft.tensor.raw.Raw.ORDER;
@@ -7,7 +8,12 @@ import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 
 import dev.weft.tensor.Fold;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.Values;
 import dev.weft.tensor.raw.Raw;
+import dev.weft.tensor.raw.Scratch;
+import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import jdk.incubator.vector.FloatVector;
 
@@ -15,22 +21,44 @@ import jdk.incubator.vector.FloatVector;
 public final class Folds {
     private static final int ROWS_AT_ONCE = 4;
 
+    /** So many rows of a segment's floats stay in the first-level cache. */
+    private static final int BAND_ROWS = 16;
+
+    private static final Scratch BAND = new Scratch();
+
     private Folds() {}
 
     /** Folds the rows of {@code in}, first to last, into the one row of {@code out}. */
-    public static void rows(Fold fold, Matrix in, Matrix out, boolean accumulate) {
+    public static void rows(Fold fold, Values in, Matrix out, boolean accumulate) {
         Raw.requireShape(out, 1, in.cols());
-        long from = Raw.address(in);
         long to = Raw.address(out);
         long bytes = (long) in.cols() * Float.BYTES;
         for (long at = 0; !accumulate && at < bytes; at += Float.BYTES) {
             Raw.setFloat(to + at, identity(fold));
         }
-        for (int row = 0; row < in.rows(); row++) {
-            foldRow(fold, from + row * Raw.strideBytes(in), to, bytes);
+        if (in instanceof Matrix floats) {
+            long from = Raw.address(floats);
+            for (int row = 0; row < in.rows(); row++) {
+                foldRow(fold, from + row * Raw.strideBytes(floats), to, bytes);
+            }
+        } else {
+            rowsInBands(fold, in, out);
         }
         Reference.reachabilityFence(in);
         Reference.reachabilityFence(out);
+    }
+
+    private static void rowsInBands(Fold fold, Values in, Matrix out) {
+        MemorySegment memory = BAND.take(BAND_ROWS * SEGMENT * Float.BYTES);
+        for (int col = 0; col < in.cols(); col += SEGMENT) {
+            var cols = new Span(col, Math.min(in.cols(), col + SEGMENT));
+            Matrix folded = out.window(new Rect(Span.of(1), cols));
+            for (int row = 0; row < in.rows(); row += BAND_ROWS) {
+                var band = new Matrix(memory, Math.min(BAND_ROWS, in.rows() - row), cols.length(), SEGMENT);
+                in.window(new Rect(Span.of(band.rows()).shift(row), cols)).copyTo(band);
+                rows(fold, band, folded, true);
+            }
+        }
     }
 
     /** Folds the columns of {@code in}, first to last, into the one column of {@code out}. */

@@ -6,8 +6,12 @@ import static dev.weft.tensor.product.IntegerBlock.RUN;
 import static dev.weft.tensor.product.IntegerBlock.padded;
 
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
+import dev.weft.tensor.Values;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /** Quantizes a matrix into the {@link IntegerBlock}s of a packed operand. What must be transposed is transposed as words, which are fewer. */
@@ -19,14 +23,19 @@ final class IntegerPacking {
     private static final Scratch PADDED = new Scratch();
     private static final Scratch WORDS = new Scratch();
 
+    private final Values source;
+
+    /** Where the source's floats are, or 0 if it has none. */
     private final long from;
+
     private final long stride;
     private final Packed packed;
     private final Quantizer quantizer;
 
-    IntegerPacking(Matrix source, Packed packed) {
-        this.from = Raw.address(source);
-        this.stride = Raw.strideBytes(source);
+    IntegerPacking(Values source, Packed packed) {
+        this.source = source;
+        this.from = source instanceof Matrix floats ? Raw.address(floats) : 0;
+        this.stride = source instanceof Matrix floats ? Raw.strideBytes(floats) : 0;
         this.packed = packed;
         this.quantizer = new Quantizer(packed.quantization());
     }
@@ -42,7 +51,7 @@ final class IntegerPacking {
             scaleRow(row, blocks, row);
             for (int segment = 0; segment < blocks.length; segment++) {
                 quantizer.roundRow(
-                        paddedRow(row, segment * SEGMENT), blocks[segment].integers(row), blocks[segment], row);
+                        paddedRow(row, segment * SEGMENT), blocks[segment].integers(row), blocks[segment], row, false);
             }
         }
     }
@@ -99,7 +108,8 @@ final class IntegerPacking {
             scaleRow(first + line, blocks, first % COLS + line);
             for (int term = 0; term < packed.inner(); term += SEGMENT) {
                 long to = words + line * lineBytes + term;
-                quantizer.roundRow(paddedRow(first + line, term), to, blocks[term / SEGMENT], first % COLS + line);
+                quantizer.roundRow(
+                        paddedRow(first + line, term), to, blocks[term / SEGMENT], first % COLS + line, false);
             }
         }
         for (int term = 0; term < packed.inner(); term += SEGMENT) {
@@ -111,31 +121,37 @@ final class IntegerPacking {
 
     /** Returns the address of a segment of a source row, with zeros after it up to a whole run. */
     private long paddedRow(int row, int term) {
-        long source = from + row * stride + (long) term * Float.BYTES;
         int depth = depthAt(term);
-        return depth % RUN == 0 ? source : paddedCopy(source, 1, 1, depth);
+        return from != 0 && depth % RUN == 0
+                ? from + row * stride + (long) term * Float.BYTES
+                : paddedCopy(row, 1, 1, term, depth);
     }
 
     private void columns(int term, int first, IntegerBlock block) {
-        long source = from + term * stride + (long) first * Float.BYTES;
         int cols = Math.min(COLS, packed.outer() - first);
-        if (cols == block.lines() && depthAt(term) == block.depth()) {
-            quantizer.columns(source, stride, block);
+        if (from != 0 && cols == block.lines() && depthAt(term) == block.depth()) {
+            quantizer.columns(from + term * stride + (long) first * Float.BYTES, stride, block);
         } else {
-            long copy = paddedCopy(source, depthAt(term), block.depth(), cols);
-            quantizer.columns(copy, (long) block.lines() * Float.BYTES, block);
+            quantizer.columns(paddedCopy(term, depthAt(term), block.depth(), first, cols), paddedStride(cols), block);
         }
     }
 
-    private long paddedCopy(long source, int rows, int paddedRows, int cols) {
-        long rowBytes = (long) padded(cols) * Float.BYTES;
-        long copy = PADDED.take(paddedRows * rowBytes).address();
-        for (int row = 0; row < rows; row++) {
-            Raw.fillVectors(copy + (row + 1) * rowBytes - PANEL_ROW_BYTES, PANEL_ROW_BYTES, 0);
-            Raw.copy(source + row * stride, copy + row * rowBytes, (long) cols * Float.BYTES);
+    private long paddedCopy(int top, int rows, int paddedRows, int left, int cols) {
+        int rowBytes = paddedStride(cols);
+        MemorySegment memory = PADDED.take((long) paddedRows * rowBytes);
+        long copy = memory.address();
+        for (long row = 0; cols % RUN != 0 && row < rows; row++) {
+            Raw.fillVectors(copy + row * rowBytes + cols / RUN * PANEL_ROW_BYTES, PANEL_ROW_BYTES, 0);
         }
-        Raw.fillVectors(copy + rows * rowBytes, (paddedRows - rows) * rowBytes, 0);
+        source.window(new Rect(new Span(top, top + rows), new Span(left, left + cols)))
+                .copyTo(new Matrix(memory, rows, cols, rowBytes / Float.BYTES));
+        Raw.fillVectors(copy + (long) rows * rowBytes, (long) (paddedRows - rows) * rowBytes, 0);
         return copy;
+    }
+
+    /** Rows that lie a power of two apart would share a few cache sets. */
+    private static int paddedStride(int cols) {
+        return padded(cols) * Float.BYTES + Matrix.ALIGNMENT;
     }
 
     private int depthAt(int term) {

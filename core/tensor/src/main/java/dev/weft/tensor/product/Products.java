@@ -6,6 +6,7 @@ import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
+import dev.weft.tensor.Values;
 import dev.weft.tensor.fold.Folds;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
@@ -67,15 +68,15 @@ public final class Products {
         return packLeft(a, transpose, reversed, Quantization.NONE, into);
     }
 
-    /** A quantized operand must begin with a segment. */
+    /** A quantized operand must begin with a segment. Any other must be a {@link Matrix}, on either side. */
     public static Packed packLeft(
-            Matrix a, boolean transpose, boolean reversed, Quantization quantization, MemorySegment into) {
+            Values a, boolean transpose, boolean reversed, Quantization quantization, MemorySegment into) {
         int m = transpose ? a.cols() : a.rows();
         int k = transpose ? a.rows() : a.cols();
         long to = Raw.address(into, leftBytes(m, k, quantization));
         Packed packed = new Packed(into, m, k, Packed.Side.LEFT, quantization, false);
         if (quantization == Quantization.NONE) {
-            Packing.left(Raw.address(a), Raw.strideBytes(a), transpose, reversed, m, k, to);
+            Packing.left(Raw.address((Matrix) a), Raw.strideBytes((Matrix) a), transpose, reversed, m, k, to);
         } else {
             new IntegerPacking(a, packed).left(transpose);
         }
@@ -95,13 +96,13 @@ public final class Products {
 
     /** A quantized operand must begin with a segment, and at a multiple of {@link Summation#columnAlignment}. */
     public static Packed packRight(
-            Matrix b, boolean transpose, boolean reversed, Quantization quantization, MemorySegment into) {
+            Values b, boolean transpose, boolean reversed, Quantization quantization, MemorySegment into) {
         int k = transpose ? b.cols() : b.rows();
         int n = transpose ? b.rows() : b.cols();
         long to = Raw.address(into, rightBytes(k, n, quantization));
         Packed packed = new Packed(into, n, k, Packed.Side.RIGHT, quantization, false);
         if (quantization == Quantization.NONE) {
-            Packing.right(Raw.address(b), Raw.strideBytes(b), transpose, reversed, k, n, to);
+            Packing.right(Raw.address((Matrix) b), Raw.strideBytes((Matrix) b), transpose, reversed, k, n, to);
         } else {
             new IntegerPacking(b, packed).right(transpose);
         }
@@ -125,7 +126,7 @@ public final class Products {
 
     /**
      * Sets {@code c} to, or continues it with, some rows of {@code left} times some columns of {@code right}. The spans
-     * start at multiples of {@link #ROW_ALIGN} and {@link #COL_ALIGN}.
+     * start at multiples of {@link #ROW_ALIGN} and {@link #COL_ALIGN}, but {@link RoundedRows} may start anywhere.
      */
     public static void multiply(Packed left, Span rows, Packed right, Span cols, Matrix c, boolean accumulate) {
         multiply(left, rows, right, cols, c, accumulate, Summation.FLOAT32, 0);
@@ -164,9 +165,9 @@ public final class Products {
 
     /** Does the same for unpacked operands. */
     public static void multiplyPartial(
-            Matrix a,
+            Values a,
             boolean ta,
-            Matrix b,
+            Values b,
             boolean tb,
             Matrix sums,
             boolean accumulate,
@@ -196,7 +197,7 @@ public final class Products {
         if (firstTerm % summation.termAlignment() != 0 || (partial && !summation.anyOrder())) {
             throw new IllegalArgumentException("%s has no such part from term %d on".formatted(summation, firstTerm));
         }
-        requireAligned(rows, ROW_ALIGN, left.outer());
+        requireAligned(rows, summation.quantizes() ? 1 : ROW_ALIGN, left.outer());
         requireAligned(cols, COL_ALIGN, right.outer());
         int floatsPerSum = partial ? 2 : 1;
         Raw.requireShape(c, rows.length(), floatsPerSum * cols.length());
@@ -231,9 +232,9 @@ public final class Products {
      * of the whole one, and lies within one chain.
      */
     public static void multiply(
-            Matrix a,
+            Values a,
             boolean ta,
-            Matrix b,
+            Values b,
             boolean tb,
             Matrix c,
             boolean accumulate,
@@ -246,14 +247,14 @@ public final class Products {
         }
         Raw.requireShape(c, ta ? a.cols() : a.rows(), tb ? b.rows() : b.cols());
         for (int col = 0; col < c.cols(); col += BLOCK) {
-            Matrix right = window(b, tb, Span.of(tb ? b.cols() : b.rows()), block(col, c.cols()));
+            Values right = window(b, tb, Span.of(tb ? b.cols() : b.rows()), block(col, c.cols()));
             for (int row = 0; row < c.rows(); row += PARTIAL_ROWS) {
                 Span rows = new Span(row, Math.min(c.rows(), row + PARTIAL_ROWS));
                 Matrix part = c.window(new Rect(rows, block(col, c.cols())));
                 int width = 2 * part.cols();
                 Matrix sums =
                         new Matrix(PARTIAL.take((long) part.rows() * width * Float.BYTES), part.rows(), width, width);
-                Matrix left = window(a, ta, rows, Span.of(ta ? a.rows() : a.cols()));
+                Values left = window(a, ta, rows, Span.of(ta ? a.rows() : a.cols()));
                 multiplyPartial(left, ta, right, tb, sums, false, summation, 0);
                 PartialSums.finish(sums, part);
             }
@@ -261,9 +262,9 @@ public final class Products {
     }
 
     private static void multiplyUnpacked(
-            Matrix a,
+            Values a,
             boolean ta,
-            Matrix b,
+            Values b,
             boolean tb,
             Matrix c,
             boolean partial,
@@ -318,7 +319,7 @@ public final class Products {
         return new Span(from, Math.min(length, from + BLOCK));
     }
 
-    private static Matrix window(Matrix matrix, boolean transposed, Span rows, Span cols) {
+    private static Values window(Values matrix, boolean transposed, Span rows, Span cols) {
         return matrix.window(transposed ? new Rect(cols, rows) : new Rect(rows, cols));
     }
 

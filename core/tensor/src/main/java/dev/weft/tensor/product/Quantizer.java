@@ -22,9 +22,9 @@ import jdk.incubator.vector.IntVector;
 /** Rounds lines of floats, which are padded to whole runs, to the words and notes of an {@link IntegerBlock}. */
 final class Quantizer {
     /** Adding this to a small float rounds it to an integer, which is then the difference of their bits. */
-    private static final float ROUNDER = 0x1.8p23f;
+    static final float ROUNDER = 0x1.8p23f;
 
-    private static final int ROUNDER_BITS = Float.floatToRawIntBits(ROUNDER);
+    static final int ROUNDER_BITS = Float.floatToRawIntBits(ROUNDER);
 
     /** Without their signs, the bits of floats are in the order of their magnitudes, with NaN last. */
     private static final int MAGNITUDE = Integer.MAX_VALUE;
@@ -64,8 +64,9 @@ final class Quantizer {
     }
 
     /** Rounds such a line. Its words go to {@code words}, and its notes into the block. */
-    void roundRow(long from, long words, IntegerBlock block, int line) {
-        long totals = loopRoundRow(from, block.depth(), 1 / Raw.getFloat(block.scale(line)), words);
+    void roundRow(long from, long words, IntegerBlock block, int line, boolean keepsPositive) {
+        long totals =
+                loopRoundRow(from, block.depth(), 1 / Raw.getFloat(block.scale(line)), words, keepsPositive ? 1 : 0);
         note(block, line, (int) (totals >> Integer.SIZE), (int) totals);
     }
 
@@ -111,37 +112,43 @@ final class Quantizer {
         return IntVector.zero(INTS).max(largest).reduceLanes(MAX);
     }
 
-    /** Returns the sum of the integers in the high half, and that of their squares in the low one. */
-    private long loopRoundRow(long from, int depth, float inverseScale, long words) {
+    /**
+     * Returns the sum of the integers in the high half, and that of their squares in the low one.
+     *
+     * @param leastPositive what a value above zero becomes at least
+     */
+    private long loopRoundRow(long from, int depth, float inverseScale, long words, int leastPositive) {
         FloatVector factor = FloatVector.broadcast(FLOATS, inverseScale);
         FloatVector rounder = FloatVector.broadcast(FLOATS, ROUNDER);
         IntVector least = IntVector.broadcast(INTS, lowest);
+        IntVector floor = IntVector.broadcast(INTS, leastPositive);
         IntVector raise = IntVector.broadcast(INTS, raised);
         IntVector flip = IntVector.broadcast(INTS, flipped);
         IntVector sums = IntVector.zero(INTS);
         IntVector squares = IntVector.zero(INTS);
         for (int at = 0; at < depth; at += VECTOR_BYTES) {
             long source = (from + at + 3L * (at & -RUN)) & ADDRESS_MASK;
-            IntVector a = FloatVector.fromMemorySegment(FLOATS, ALL, source, ORDER)
-                    .fma(factor, rounder)
+            FloatVector w = FloatVector.fromMemorySegment(FLOATS, ALL, source, ORDER);
+            FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, source + QUARTER_BYTES, ORDER);
+            FloatVector y = FloatVector.fromMemorySegment(FLOATS, ALL, source + 2 * QUARTER_BYTES, ORDER);
+            FloatVector z = FloatVector.fromMemorySegment(FLOATS, ALL, source + 3 * QUARTER_BYTES, ORDER);
+            // As an int, a positive float is at least 1, and a negative one is below any integer that it can round to.
+            IntVector a = w.fma(factor, rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
-            IntVector b = FloatVector.fromMemorySegment(FLOATS, ALL, source + QUARTER_BYTES, ORDER)
-                    .fma(factor, rounder)
+                    .max(w.reinterpretAsInts().min(floor).max(least));
+            IntVector b = x.fma(factor, rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
-            IntVector c = FloatVector.fromMemorySegment(FLOATS, ALL, source + 2 * QUARTER_BYTES, ORDER)
-                    .fma(factor, rounder)
+                    .max(x.reinterpretAsInts().min(floor).max(least));
+            IntVector c = y.fma(factor, rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
-            IntVector d = FloatVector.fromMemorySegment(FLOATS, ALL, source + 3 * QUARTER_BYTES, ORDER)
-                    .fma(factor, rounder)
+                    .max(y.reinterpretAsInts().min(floor).max(least));
+            IntVector d = z.fma(factor, rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
+                    .max(z.reinterpretAsInts().min(floor).max(least));
             sums = a.add(b).add(c.add(d)).add(sums);
             squares = a.mul(a).add(b.mul(b)).add(c.mul(c).add(d.mul(d))).add(squares);
             a.add(b.lanewise(LSHL, 8))

@@ -35,8 +35,6 @@ final class JitDirectives {
              "-dev/weft/tensor/wire/TightRows.*",
              "-dev/weft/tensor/wire/ShortValues.*",
              "-dev/weft/tensor/wire/IntegerBlocks.*",
-             "-dev/weft/tensor/wire/ByteRows.narrow",
-             "-dev/weft/tensor/wire/ByteRows.widen",
              "-dev/weft/tensor/wire/SumRows.*Floats",
              "-dev/weft/tensor/product/Packing.copy*",
              "-dev/weft/tensor/*.loop*",

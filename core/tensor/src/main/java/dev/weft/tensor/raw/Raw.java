@@ -1,6 +1,7 @@
 package dev.weft.tensor.raw;
 
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Values;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -70,7 +71,7 @@ public final class Raw {
         return (long) matrix.stride() * Float.BYTES;
     }
 
-    public static void requireShape(Matrix matrix, int rows, int cols) {
+    public static void requireShape(Values matrix, int rows, int cols) {
         if (matrix.rows() != rows || matrix.cols() != cols) {
             throw new IllegalArgumentException(
                     "expected a matrix of %d x %d, not %d x %d".formatted(rows, cols, matrix.rows(), matrix.cols()));

@@ -3,17 +3,21 @@ package dev.weft.tensor.wire;
 import static dev.weft.tensor.raw.Raw.INT;
 
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Quantization;
+import dev.weft.tensor.Values;
+import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.raw.Raw;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
+import java.util.Optional;
 
 /**
  * A lossless code for matrices in flight.
  *
  * <p>A message has a header of four little-endian integers: version and form, rows, columns, and its own length. The
  * plain form goes on with all elements; the sparse form with a bitmap of those that are not +0, and their values; the
- * tight form with {@link TightRows}. Values that are small integers, each block in a unit of its own, go as {@link ByteRows} or, at the
- * highest effort or with a gate, as {@link IntegerRows}, and partial sums as {@link SumRows}. No form depends on the width of the machine's vectors.
+ * tight form with {@link TightRows}. Values that are small integers, each block in a unit of its own, go as {@link IntegerRows}, and partial sums
+ * as {@link SumRows}. {@link RoundedRows} can also go as they are. No form depends on the width of the machine's vectors.
  */
 public final class MatrixCodec {
     /** How much processor time to spend on saving bytes. */
@@ -33,7 +37,8 @@ public final class MatrixCodec {
         TIGHT,
         INTEGERS,
         SUMS,
-        BYTES
+        UNSIGNED_ROWS,
+        SIGNED_ROWS
     }
 
     private static final int VERSION = 1;
@@ -59,10 +64,6 @@ public final class MatrixCodec {
     public static long encode(Matrix in, Matrix gate, Effort effort, MemorySegment out) {
         long start = Raw.address(out, Math.toIntExact(maxBytes(in.rows(), in.cols())));
         long body = start + HEADER_BYTES;
-        long bytesEnd = gate == null && effort != Effort.TIGHT ? ByteRows.encode(in, body) : IntegerBlocks.NOT_INTEGERS;
-        if (bytesEnd != IntegerBlocks.NOT_INTEGERS) {
-            return writeHeader(Form.BYTES, in, bytesEnd - start, out);
-        }
         long integersEnd = new IntegerRows(in, in.cols(), gate).encode(body);
         if (integersEnd != IntegerBlocks.NOT_INTEGERS) {
             Reference.reachabilityFence(gate);
@@ -76,6 +77,31 @@ public final class MatrixCodec {
             case SPARSE -> writeHeader(Form.SPARSE, in, Bitmaps.encode(in, gate, body) - start, out);
             case TIGHT -> writeHeader(Form.TIGHT, in, TightRows.encode(in, gate, body) - start, out);
         };
+    }
+
+    /** The length of the message in which rows go as they are. */
+    public static long length(RoundedRows in) {
+        return HEADER_BYTES + RoundedRows.bytesInMessage(in.rows(), in.cols());
+    }
+
+    /** Writes that message, for rows that are {@linkplain RoundedRows#isSelfContained self-contained}. It suits links whose bytes are cheap. */
+    public static long encode(RoundedRows in, MemorySegment out) {
+        in.copyTo(RoundedRows.inMessage(out.asSlice(HEADER_BYTES), in.rows(), in.cols(), in.quantization()));
+        Form form = in.quantization() == Quantization.SIGNED ? Form.SIGNED_ROWS : Form.UNSIGNED_ROWS;
+        return writeHeader(form, in, length(in), out);
+    }
+
+    /** The rows of a message of this shape, where they lie, if they went as they were. */
+    public static Optional<RoundedRows> roundedIn(MemorySegment in, Values shape) {
+        Form form = readForm(in, shape);
+        if (form != Form.SIGNED_ROWS && form != Form.UNSIGNED_ROWS) {
+            return Optional.empty();
+        }
+        requireRoom(
+                HEADER_BYTES + RoundedRows.bytesInMessage(shape.rows(), shape.cols()),
+                Integer.toUnsignedLong(in.get(INT, 12)));
+        Quantization quantization = form == Form.SIGNED_ROWS ? Quantization.SIGNED : Quantization.UNSIGNED;
+        return Optional.of(RoundedRows.inMessage(in.asSlice(HEADER_BYTES), shape.rows(), shape.cols(), quantization));
     }
 
     /**
@@ -105,7 +131,7 @@ public final class MatrixCodec {
         Reference.reachabilityFence(sums);
     }
 
-    private static long writeHeader(Form form, Matrix in, long length, MemorySegment out) {
+    private static long writeHeader(Form form, Values in, long length, MemorySegment out) {
         out.set(INT, 0, VERSION | form.ordinal() << FORM_SHIFT);
         out.set(INT, 4, in.rows());
         out.set(INT, 8, in.cols());
@@ -114,7 +140,7 @@ public final class MatrixCodec {
         return length;
     }
 
-    private static Form readForm(MemorySegment in, Matrix out) {
+    private static Form readForm(MemorySegment in, Values out) {
         requireRoom(HEADER_BYTES, in.byteSize());
         require((short) in.get(INT, 0) == VERSION, "its version is unknown");
         require(in.get(INT, 4) == out.rows() && in.get(INT, 8) == out.cols(), "it has another shape");
@@ -143,7 +169,7 @@ public final class MatrixCodec {
             case SPARSE -> Bitmaps.decode(body, end, out);
             case TIGHT -> TightRows.decode(body, end, out);
             case INTEGERS -> new IntegerRows(out, out.cols(), null).decode(body, end);
-            case BYTES -> ByteRows.decode(body, end, out);
+            case UNSIGNED_ROWS, SIGNED_ROWS -> roundedIn(in, out).orElseThrow().copyTo(out);
             case SUMS -> throw malformed("it holds partial sums");
         }
         Reference.reachabilityFence(out);
