@@ -44,6 +44,19 @@ final class IntegerProductsTest {
         check(a, Samples.transpose(a), summation);
     }
 
+    /** The library scales the sums of whole tiles, unless they could overflow. */
+    @Test
+    void wholeTiles() {
+        Summation summation = Summation.inOrder(Quantization.UNSIGNED);
+        for (int highest : new int[] {16, 95}) {
+            Matrix a = scattered(192, 1030, -70, highest, 1);
+            Matrix b = Samples.transpose(scattered(SEGMENT, 1030, -3, highest, 2));
+            Matrix dense = Matrix.zeros(192, SEGMENT);
+            Products.multiply(a, false, b, false, dense, false, summation, 0);
+            assertSame(check(a, b, summation), dense);
+        }
+    }
+
     /** The sums of such segments do not fit in a float, and some are beyond either end of the grid. */
     @ParameterizedTest
     @FieldSource("SUMMATIONS")

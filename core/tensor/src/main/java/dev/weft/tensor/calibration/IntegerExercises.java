@@ -12,10 +12,12 @@ import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
 import dev.weft.tensor.elementwise.Elementwise;
+import dev.weft.tensor.onednn.ScaledSums;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.RoundedRows;
+import dev.weft.tensor.raw.Raw;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
@@ -37,6 +39,7 @@ final class IntegerExercises {
                 () -> Products.packRight(rows, true, false, Quantization.FULL, buffer),
                 product(8, 64, 128),
                 partialSums(),
+                scales(),
                 rounding(rows, filled(1, 2 * SEGMENT)));
     }
 
@@ -45,6 +48,15 @@ final class IntegerExercises {
         Packed right = right(k, n);
         Matrix c = Matrix.zeros(m, n);
         return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, false, IN_ORDER, 0);
+    }
+
+    private static Runnable scales() {
+        Matrix scales = filled(1, SEGMENT);
+        return () -> {
+            for (int call = 0; call < 20; call++) {
+                var _ = ScaledSums.takes(Raw.address(scales), SEGMENT);
+            }
+        };
     }
 
     /** The result has a tile of whole vectors, and a ragged one. */

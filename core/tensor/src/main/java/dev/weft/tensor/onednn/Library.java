@@ -1,5 +1,6 @@
 package dev.weft.tensor.onednn;
 
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -17,7 +18,7 @@ import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Calls oneDNN's C functions. All their arguments are integers or addresses, and a function ignores surplus ones, so two signatures serve. */
+/** Calls oneDNN's C functions. All their arguments are integers or addresses, and a function ignores surplus ones, so two signatures serve, but for one. */
 final class Library {
     private static final int ARGUMENTS_MAX = 13;
     private static final MethodHandle ANY = Linker.nativeLinker()
@@ -26,6 +27,9 @@ final class Library {
             .asSpreader(long[].class, ARGUMENTS_MAX);
     private static final MethodHandle SHORT = Linker.nativeLinker()
             .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+
+    private static final MethodHandle WITH_FLOAT = Linker.nativeLinker()
+            .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_FLOAT, JAVA_INT, JAVA_INT));
 
     private final SymbolLookup symbols;
     private final MemorySegment setThreads;
@@ -64,6 +68,18 @@ final class Library {
     void execute(long primitive, long stream, int count, long arguments) {
         useOneThread();
         check("dnnl_primitive_execute", invoke(execute, primitive, stream, count, arguments));
+    }
+
+    /** Adds to some post-ops that the result is added to what its memory holds. */
+    void appendSum(long postOps) {
+        String name = "dnnl_post_ops_append_sum";
+        int status;
+        try {
+            status = (int) WITH_FLOAT.invokeExact(symbols.findOrThrow(name), postOps, 1f, 0, 0);
+        } catch (Throwable e) {
+            throw new OneDnnException("cannot call " + name, e);
+        }
+        check(name, status);
     }
 
     /** Calls a function that returns a value. */

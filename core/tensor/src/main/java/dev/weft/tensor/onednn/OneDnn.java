@@ -5,6 +5,7 @@ import dev.weft.tensor.raw.Scratch;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import jdk.incubator.vector.IntVector;
 
@@ -54,7 +55,12 @@ public final class OneDnn {
         return oneDnn;
     }
 
-    private static boolean isSlow(String implementation) {
+    /** Makes and proves the products that scale their sums, if this processor has them. */
+    public Optional<ScaledSums> scaledSums() {
+        return convolves ? Optional.empty() : ScaledSums.proven(engine);
+    }
+
+    static boolean isSlow(String implementation) {
         return implementation.startsWith("ref");
     }
 

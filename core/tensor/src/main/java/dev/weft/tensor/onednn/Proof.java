@@ -1,6 +1,7 @@
 package dev.weft.tensor.onednn;
 
 import static dev.weft.tensor.onednn.OneDnn.PANEL;
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT;
 
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.raw.Raw;
@@ -11,7 +12,7 @@ import java.util.Random;
 
 /** Tries the library on extreme values. Without VNNI it adds pairs of products in 16 bits, and says nothing when they saturate. */
 final class Proof {
-    private static final int ROWS = 136;
+    private static final int ROWS = 200;
     private static final int DEPTH = OneDnn.SIDE;
     private static final int COLS = OneDnn.SIDE;
 
@@ -23,20 +24,68 @@ final class Proof {
     static void require(OneDnn oneDnn, int highestLeft) {
         int[][] rows = lines(0, highestLeft);
         int[][] cols = lines(-Byte.MAX_VALUE, Byte.MAX_VALUE);
-        int[][] expected = new int[KINDS][KINDS];
-        for (int row = 0; row < KINDS; row++) {
-            for (int col = 0; col < KINDS; col++) {
-                for (int term = 0; term < DEPTH; term++) {
-                    expected[row][col] += rows[row][term] * cols[col][term];
-                }
-            }
-        }
+        int[][] expected = sums(rows, cols);
         int[] sums = multiply(oneDnn, rows, cols);
         for (int i = 0; i < sums.length; i++) {
             if (sums[i] != expected[i / COLS % KINDS][i % COLS % KINDS]) {
                 throw new OneDnnException("oneDNN gave a wrong sum on this processor");
             }
         }
+    }
+
+    /** The scales span all that it takes. The first call overwrites NaNs, and each later one has to round its additions. */
+    static void require(ScaledSums scaled) {
+        int height = 3 * ScaledSums.ROWS;
+        int[][] rows = lines(0, Byte.MAX_VALUE);
+        int[][] cols = lines(-Byte.MAX_VALUE, Byte.MAX_VALUE);
+        int[][] sums = sums(rows, cols);
+        Random random = new Random(1);
+        float[] expected = new float[height * COLS];
+        try (Arena arena = Arena.ofConfined()) {
+            long left = copy(left(rows), arena);
+            long right = copy(right(cols), arena);
+            MemorySegment floats = arena.allocate((long) height * COLS * Float.BYTES, Matrix.ALIGNMENT)
+                    .fill((byte) -1);
+            for (int segment = 0; segment < 4; segment++) {
+                float[] rowScales = scales(height, random);
+                float[] colScales = scales(COLS, random);
+                scaled.multiply(
+                        left,
+                        arena.allocateFrom(JAVA_FLOAT, rowScales).address(),
+                        height,
+                        right,
+                        arena.allocateFrom(JAVA_FLOAT, colScales).address(),
+                        floats.address(),
+                        segment > 0);
+                for (int i = 0; i < expected.length; i++) {
+                    expected[i] += sums[i / COLS % KINDS][i % COLS % KINDS] * colScales[i % COLS] * rowScales[i / COLS];
+                }
+                if (!Arrays.equals(floats.toArray(Raw.FLOAT), expected)) {
+                    throw new OneDnnException("it gave other bits on this processor");
+                }
+            }
+        }
+    }
+
+    /** Most are near each other, as real ones are. */
+    private static float[] scales(int count, Random random) {
+        float[] scales = new float[count];
+        for (int i = 0; i < count; i++) {
+            scales[i] = i % 5 == 0 ? ScaledSums.SCALE_MAX : i % 5 == 1 ? 0x1p-60f : Math.scalb(1f, -random.nextInt(12));
+        }
+        return scales;
+    }
+
+    private static int[][] sums(int[][] rows, int[][] cols) {
+        int[][] sums = new int[KINDS][KINDS];
+        for (int row = 0; row < KINDS; row++) {
+            for (int col = 0; col < KINDS; col++) {
+                for (int term = 0; term < DEPTH; term++) {
+                    sums[row][col] += rows[row][term] * cols[col][term];
+                }
+            }
+        }
+        return sums;
     }
 
     /** Returns a line of each extreme, some that mix the extremes, and some of any values. */
@@ -52,11 +101,15 @@ final class Proof {
         return lines;
     }
 
-    private static int[] multiply(OneDnn oneDnn, int[][] rows, int[][] cols) {
+    private static byte[] left(int[][] rows) {
         byte[] left = new byte[ROWS * DEPTH];
         for (int i = 0; i < left.length; i++) {
             left[i] = (byte) rows[i / DEPTH % KINDS][i % DEPTH];
         }
+        return left;
+    }
+
+    private static byte[] right(int[][] cols) {
         byte[] right = new byte[DEPTH * COLS];
         for (int col = 0; col < COLS; col++) {
             for (int term = 0; term < DEPTH; term++) {
@@ -64,11 +117,15 @@ final class Proof {
                 right[4 * word + term % 4] = (byte) cols[col % KINDS][term];
             }
         }
+        return right;
+    }
+
+    private static int[] multiply(OneDnn oneDnn, int[][] rows, int[][] cols) {
         try (Arena arena = Arena.ofConfined()) {
-            long panels = copy(right, arena);
+            long panels = copy(right(cols), arena);
             MemorySegment sums = arena.allocate((long) ROWS * COLS * Integer.BYTES, Matrix.ALIGNMENT);
             oneDnn.prepare(panels, DEPTH, COLS);
-            oneDnn.multiply(copy(left, arena), panels, ROWS, DEPTH, COLS, sums.address());
+            oneDnn.multiply(copy(left(rows), arena), panels, ROWS, DEPTH, COLS, sums.address());
             return sums.toArray(Raw.INT);
         }
     }

@@ -1,9 +1,13 @@
 package dev.weft.tensor.product;
 
+import static dev.weft.tensor.product.IntegerBlock.COLS;
+
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Quantization;
+import dev.weft.tensor.onednn.ScaledSums;
 import dev.weft.tensor.product.IntegerBlocking.Segment;
 import dev.weft.tensor.raw.Scratch;
+import java.lang.foreign.MemorySegment;
 
 /** Adds segments in order, in float32. The running sums are kept in a copy, whose rows cannot fall on the same cache sets as the result's may. */
 record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlocking.Adder {
@@ -13,11 +17,7 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
     @Override
     public void add(Segment segment, Matrix tile) {
         int width = IntegerBlock.padded(tile.cols());
-        Matrix running = new Matrix(
-                RUNNING.take((long) IntegerBlocking.ROWS * IntegerBlock.COLS * Float.BYTES),
-                tile.rows(),
-                tile.cols(),
-                width);
+        Matrix running = running(tile);
         boolean ragged = width != tile.cols();
         if (ragged && segment.first() && accumulate) {
             tile.copyTo(running);
@@ -28,5 +28,43 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
         if (ragged && segment.last()) {
             running.copyTo(tile);
         }
+    }
+
+    /** The library knows no shift, and no stride but the tile's width. */
+    @Override
+    public boolean multiplyAndAdd(Segment segment, Matrix tile) {
+        IntegerBlock rows = segment.left();
+        IntegerBlock cols = segment.right();
+        boolean touchesTile = segment.last() || (segment.first() && accumulate);
+        if (SegmentSums.SCALED.isEmpty()
+                || left != Quantization.UNSIGNED
+                || tile.rows() % ScaledSums.ROWS != 0
+                || tile.cols() != COLS
+                || rows.depth() != Quantization.SEGMENT
+                || (touchesTile && tile.stride() != COLS)
+                || !ScaledSums.takes(rows.scale(segment.row()), tile.rows())
+                || !ScaledSums.takes(cols.scale(0), COLS)) {
+            return false;
+        }
+        SegmentSums.SCALED
+                .get()
+                .multiply(
+                        rows.integers(segment.row()),
+                        rows.scale(segment.row()),
+                        tile.rows(),
+                        cols.integers(),
+                        cols.scale(0),
+                        running(tile).data().address(),
+                        accumulate || !segment.first());
+        return true;
+    }
+
+    /** A tile whose rows have no room between them is as good as a copy. */
+    private static Matrix running(Matrix tile) {
+        if (tile.cols() == COLS && tile.stride() == COLS) {
+            return tile;
+        }
+        MemorySegment memory = RUNNING.take((long) IntegerBlocking.ROWS * COLS * Float.BYTES);
+        return new Matrix(memory, tile.rows(), tile.cols(), IntegerBlock.padded(tile.cols()));
     }
 }

@@ -26,6 +26,11 @@ final class IntegerBlocking {
     /** Scales segments and adds them up. It is given all those of one tile in turn, and then the next tile's. */
     interface Adder {
         void add(Segment segment, Matrix tile);
+
+        /** Is offered each segment before its sums are computed, and returns whether it has multiplied and added it by itself. */
+        default boolean multiplyAndAdd(Segment segment, Matrix tile) {
+            return false;
+        }
     }
 
     private IntegerBlocking() {}
@@ -44,6 +49,10 @@ final class IntegerBlocking {
                 for (int term = 0; term < left.inner(); term += SEGMENT) {
                     IntegerBlock a = IntegerBlock.left(left, term);
                     IntegerBlock b = IntegerBlock.right(right, term, col);
+                    var segment = new Segment(sums, a, row, b, col % COLS, term == 0, term + SEGMENT >= left.inner());
+                    if (adder.multiplyAndAdd(segment, tile)) {
+                        continue;
+                    }
                     SegmentSums.compute(
                             a.integers(row),
                             b.integers(col % COLS),
@@ -51,8 +60,7 @@ final class IntegerBlocking {
                             a.depth(),
                             IntegerBlock.padded(end - col),
                             sums);
-                    adder.add(
-                            new Segment(sums, a, row, b, col % COLS, term == 0, term + SEGMENT >= left.inner()), tile);
+                    adder.add(segment, tile);
                 }
             }
         }

@@ -2,6 +2,7 @@ package dev.weft.tensor.product;
 
 import dev.weft.tensor.onednn.OneDnn;
 import dev.weft.tensor.onednn.OneDnnException;
+import dev.weft.tensor.onednn.ScaledSums;
 import java.lang.System.Logger.Level;
 import java.util.Optional;
 
@@ -11,6 +12,8 @@ public final class SegmentSums {
     private static final String SWITCH = "weft.onednn";
 
     private static final Optional<OneDnn> LIBRARY = open();
+
+    static final Optional<ScaledSums> SCALED = LIBRARY.flatMap(OneDnn::scaledSums);
 
     private SegmentSums() {}
 

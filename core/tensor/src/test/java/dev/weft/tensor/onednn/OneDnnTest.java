@@ -75,6 +75,13 @@ final class OneDnnTest {
     }
 
     @Test
+    void itScalesSumsWhereItHasVnni() {
+        OneDnn library = OneDnn.open();
+        assertThat(library.scaledSums().isPresent() || !library.instructions().startsWith("avx512_core_vnni"))
+                .isTrue();
+    }
+
+    @Test
     void theProofNoticesSaturation() throws IOException {
         assertThat(FreshJvm.run(List.of("ONEDNN_MAX_CPU_ISA=AVX2"), WithEightBits.class))
                 .contains("seven bits are exact", "gave a wrong sum");
