@@ -32,7 +32,7 @@ final class RoundOnceTest {
             w3[0] AS (random_blocks(600, 600, stream => 3, scale => 0.06)),
             w4[0] AS (random_blocks(600, 5, stream => 4, scale => 0.05)),
             z[i:1...] AS (matmul(features[i], w1[i-1])),
-            a[i:1...] AS (relu(%s)),
+            a[i:1...] AS (relu(#)),
             b[i:1...] AS (relu(matmul(a[i], w2[i-1]))),
             c[i:1...] AS (tanh(matmul(b[i], w3[i-1]) + z[i])),
             cost[i:1...] AS (mean(cross_entropy(matmul(c[i], w4[i-1]), labels[i]))),
@@ -58,7 +58,7 @@ final class RoundOnceTest {
             })
     void inAnyProgramAndWithAnyValues(String activation, int nodes, String geometry, int threads, String links)
             throws IOException {
-        Program program = Precision.INT8.applyTo(ExecutorTest.bind(PROGRAM.formatted(activation), 300, 13, 5));
+        Program program = Precision.INT8.applyTo(ExecutorTest.bind(PROGRAM.replace("#", activation), 300, 13, 5));
         Layout layout = Planner.plan(
                         program,
                         Geometry.parse("nodes = %d, %s".formatted(nodes, geometry)),

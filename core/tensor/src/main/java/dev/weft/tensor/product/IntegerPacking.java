@@ -141,7 +141,7 @@ final class IntegerPacking {
         MemorySegment memory = PADDED.take((long) paddedRows * rowBytes);
         long copy = memory.address();
         for (long row = 0; cols % RUN != 0 && row < rows; row++) {
-            Raw.fillVectors(copy + row * rowBytes + cols / RUN * PANEL_ROW_BYTES, PANEL_ROW_BYTES, 0);
+            Raw.fillVectors(copy + row * rowBytes + (long) cols / RUN * PANEL_ROW_BYTES, PANEL_ROW_BYTES, 0);
         }
         source.window(new Rect(new Span(top, top + rows), new Span(left, left + cols)))
                 .copyTo(new Matrix(memory, rows, cols, rowBytes / Float.BYTES));

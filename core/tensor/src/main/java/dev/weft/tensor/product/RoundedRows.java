@@ -31,6 +31,7 @@ import jdk.incubator.vector.IntVector;
  * <p>A segment with a NaN or a huge value has no scale. Its floats are then kept in a second matrix, which is asked for only in that case.
  * A window may be read anywhere, but it is written, multiplied and sent only in whole segments.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // No memory is touched after a throw.
 public final class RoundedRows implements Values {
     /** The library reads rows up to a multiple of eight. */
     private static final int OVERREAD_BYTES = Products.ROW_ALIGN * SEGMENT;
