@@ -1,6 +1,7 @@
 package dev.weft.cluster.raft.panel;
 
 import static java.util.Comparator.reverseOrder;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -112,19 +113,19 @@ public record Quorum(Voters voters, List<Panel> panels) {
         Map<Seat, EntryId> seen = Maps.transformValues(heard, Witnessed::last);
         boolean refuted = seen.values().stream()
                 .filter(log::forksFrom)
-                .anyMatch(entry -> isMajorityOfAPanel(seat -> entry.equals(seen.get(seat))));
+                .anyMatch(entry ->
+                        panels.stream().anyMatch(panel -> panel.hasMajority(seat -> entry.equals(seen.get(seat)))));
+        // Half of an even panel is enough to keep a candidate from winning.
         boolean outvoted = seen.keySet().containsAll(seats())
                 && (voters.isMajority(forked)
-                        || isMajorityOfAPanel(Maps.filterValues(seen, log::forksFrom)::containsKey));
+                        || panels.stream()
+                                .anyMatch(panel -> !panel.seats().isEmpty()
+                                        && !panel.hasMajority(seat -> !log.forksFrom(requireNonNull(seen.get(seat))))));
         long kept = seen.values().stream()
                 .filter(entry -> !refuted && log.holds(entry))
                 .mapToLong(EntryId::index)
                 .reduce(committed, Math::max);
         return (refuted || outvoted) && kept < log.lastEntry().index() ? OptionalLong.of(kept) : OptionalLong.empty();
-    }
-
-    private boolean isMajorityOfAPanel(Predicate<Seat> counts) {
-        return panels.stream().anyMatch(panel -> panel.hasMajority(counts));
     }
 
     /** The highest index that a majority of the gateways has synced, or -1. This is what the witnesses are shown. */

@@ -94,6 +94,11 @@ final class WitnessSimulationTest {
         assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).containsKey("recovered");
     }
 
+    @Test
+    void aBranchFromWhichHalfOfAnEvenPanelForksGivesWay() {
+        assertThat(WitnessSchedule.run(47393, Plant.NONE, Breach.NONE)).doesNotContainKey("needs the operator");
+    }
+
     /** Searches of 70,000 once stopped in these states. A few witnesses had seen more than the rest, or a candidate knew that its branch was committed. */
     @Test
     void twoBranchesNeedNoOperator() {
