@@ -123,6 +123,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [An account of the fixes](the-fixes.md) | The same for the fixes after ad0d0f4c |
 | [Wrong by default](wrong-by-default.md) | The wrong results of default settings: what is left, what was checked, and what it cost |
 | [Losses without a fix](losses-without-a-fix.md) | The arguments that the last losses cannot be mended, and which of them other readers accepted |
+| [Two kinds of stall](long-stalls.md) | Why appends beside training went unanswered, and where the time goes before the first commit after a start |
 | [The bugs](bugs/README.md) | One file for each bug: how it showed, its cause, its fix and its test |
 | [The promises](promises.md) | The frozen list of what Weft promises |
 | [What had been admitted](admitted-faults.md) | What became of each fault that the documents admitted before the fixes |

@@ -264,4 +264,4 @@ after a 429, 502, 503 or 504, as Trino's clients do. It got no such reply in six
 | Appends without training, median | 181, 134, 171 | 147, 138, 141 |
 | Of 30 appends beside training, one a second, the number never answered in time | 19, 14, 17 | 15, 16, 14 |
 
-**So about half of the appends beside training went unanswered, on both builds.** We have not traced that.
+**So about half of the appends beside training went unanswered, on both builds.** [Admission had refused them](long-stalls.md).
