@@ -264,6 +264,22 @@ The first three kinds lost nothing from the start. **The fourth, in which seats 
 
 That kind now wipes a worker only once the last has joined and no seat is vacant.
 
+**One of the first 70,000 ordinary schedules stayed stopped** (seed 47393), through a fault of the even panel. A resumed leader had made two branches, and three of six witnesses had seen the shorter. That kept the longer from winning, but a candidate gave way only to a majority. It now gives way when the rest are no majority.
+These runs are of the rules as they stand. None lost, forked or misread anything, or stopped without the referee's excuse.
+
+| Kind of schedule | Schedules | Resumes | Old disks | Needed `weft recover` |
+|---|--:|--:|--:|--:|
+| A minority of the gateways forgets | 70,000 | 188,906 | 278,636 | 103 |
+| Most are on old disks, beside two workers | 70,000 | 0 | 1,298,830 | 16,766 |
+| Two of five forget, beside two workers | 70,000 | 550,014 | 293,134 | 559 |
+| Most forget, with one witness of an even panel | 20,000 | 281,397 | 154,957 | 6,195 |
+| Most forget, as seats are replaced in turn | 12,000 | 155,035 | 81,974 | 3,874 |
+| Most forget, under a binding panel | 12,000 | 171,965 | 95,969 | 3,958 |
+| Racks, slow disks and recoveries | 5,000 | 12,190 | 18,892 | 2 |
+
+The ordinary kind needed a recovery in 69 before. We did not look into the rise. The jury's model gained two jurors and a forgetful one, and ran its usual 300 schedules of each kind.
+On three gateways and two workers, the outside checker's rules held through 10 faults and 3,740 statements (seed 6901), among them a kill of all nodes, a split, and an old and an empty disk.
+
 ## What is left now
 
 The premises are *serving*, *one gateway* and *replacing*, with what the accepted price leaves of the first. Workers may die in turn until two are left, five workers or more outlast any two at once, and a rack may be lost.
