@@ -3,7 +3,17 @@ package dev.weft.training.encoding;
 import com.google.common.primitives.Ints;
 
 /** Writes the {@link Feature.Steps} of a series. */
-record StepWriter(Feature.Steps steps) implements FeatureEncoder.Writer {
+final class StepWriter implements FeatureEncoder.Writer {
+    private final Feature.Steps steps;
+    private final Feature.Scaling[] scalings;
+    private final int[] flagged;
+
+    StepWriter(Feature.Steps steps) {
+        this.steps = steps;
+        scalings = steps.series().step().elements().toArray(Feature.Scaling[]::new);
+        flagged = Ints.toArray(steps.series().step().flagged());
+    }
+
     @Override
     public void write(Cells cells, int row, float[] into, int offset) {
         if (cells.isNull(row)) {
@@ -11,8 +21,7 @@ record StepWriter(Feature.Steps steps) implements FeatureEncoder.Writer {
         }
         Feature.Series series = steps.series();
         double[] readings = series.view(cells).readings(row);
-        Feature.Scaling[] scalings = series.step().elements().toArray(Feature.Scaling[]::new);
-        int[] flagged = Ints.toArray(series.step().flagged());
+
         int kept = Math.min(series.kept(), readings.length / scalings.length);
         int at = offset + steps.width() - kept * steps.stepWidth();
         for (int first = readings.length - kept * scalings.length; first < readings.length; first += scalings.length) {

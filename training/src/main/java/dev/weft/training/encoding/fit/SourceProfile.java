@@ -241,7 +241,11 @@ public final class SourceProfile {
                 .flatMap(summary -> summary.bags().stream())
                 .mapToLong(bags -> bags.byTerm().size())
                 .sum();
-        return new ProfileSize(lengths, terms, false, roles.hasWeight());
+        long ofSteps = summaries.stream()
+                .flatMap(summary -> summary.steps().stream())
+                .mapToLong(StepSummary::size)
+                .sum();
+        return new ProfileSize(lengths, terms + ofSteps, false, roles.hasWeight());
     }
 
     /** The lengths of a page's vectors, by their columns, without those that are refused. */

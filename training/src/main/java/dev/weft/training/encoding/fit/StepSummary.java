@@ -10,6 +10,8 @@ import java.util.stream.Stream;
  * @param lengths of those that are not empty, up to the most steps that are fed
  */
 record StepSummary(NumberSummary lengths, List<NumberSummary> channels) {
+    private static final int ELEMENTS_FOR_A_CHANNEL = 5;
+
     static StepSummary empty(int channels) {
         return new StepSummary(
                 NumberSummary.ofColumn(),
@@ -27,6 +29,11 @@ record StepSummary(NumberSummary lengths, List<NumberSummary> channels) {
     void add(StepSummary other) {
         lengths.add(other.lengths);
         Streams.forEachPair(channels.stream(), other.channels.stream(), NumberSummary::add);
+    }
+
+    /** Its size, in summaries of an element. Those of a channel have more extremes. */
+    long size() {
+        return ELEMENTS_FOR_A_CHANNEL * (channels.size() + 1L);
     }
 
     long steps() {
