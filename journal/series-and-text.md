@@ -69,6 +69,34 @@ Each design was then written as a program, and run on a node of three threads. T
 
 The band does a third more arithmetic, with half the operators. An operator that turns steps into rows would need none of this, but the planner takes a row for an example everywhere.
 
+**Long series need longer filters.** With 9 steps a filter and the last 256 steps, the leaves got 0.56, where PyTorch had 0.61 with 9 steps and 0.71 with 25. Filters now span 8 more steps for each 96 of the series, up to 33, and 512 steps are kept.
+The two were changed together, and chosen on this one set.
+
+### Against the others
+
+Average precisions of the default model. PyTorch has one convolution with the maximum and the mean, and is the best of the two to six settings that were tried.
+
+| Set | Iterations | Weft | PyTorch | Aggregates, in Weft | Aggregates, in LightGBM |
+|---|--:|--:|--:|--:|--:|
+| Cold chain, expected | 600, 3,000 | 0.287, 0.297 | 0.285, 0.309 | | 0.070 |
+| Without order, expected | 600, 3,000 | 0.180, 0.181 | | 0.183, 0.117 | 0.188 |
+| Flights | 300, 1,000 | 0.149, 0.157 | 0.126, 0.140 | 0.166, 0.135 | |
+| Vowels | 1,000 | 0.996 | 0.993 | | |
+| Leaves | 1,000 | 0.842 | 0.832 | | |
+
+The aggregates without order include the very count that the label was made from. With their bins they are a little better at first, and then overfit.
+On the cold chain Adam in place of Muon gave 0.302, and filters that learn three times faster or slower 0.290 and 0.297.
+
+**Speed is only level with PyTorch's.** These are rows a second over 3,000 batches of the cold chain, in turn, on the same three cores. Weft's include the scan and the spool, about a sixth of the time, and PyTorch has its tensors in memory.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| Weft | 89,300 | 60,000 | 63,600 |
+| PyTorch, three threads | 76,200 | 65,400 | 69,500 |
+
+PyTorch makes 54,000 on one thread. Weft's compute threads take 14 µs a row, where the convolution's arithmetic needs about 3, and they are busy for little more than one core: an iteration is 230 small operators, many of which wait for each other.
+A sixth of the samples were copies of the spool's pages, which a node of 3 GB keeps on disk. Micro-batches of 256 rows in place of 128 gained 10% in one run.
+
 ## Free text
 
 A column is free text if its sample has 1.5 words a value, and 1.5 more for each tenfold repetition of its values. A word has two letters together and no digit, so `AB-12 X7` has none. A name that repeats
@@ -85,8 +113,10 @@ That reached TF-IDF with logistic regression at its best, but overfitted within 
 | 300 | 0.858, 0.862, 0.860, 0.852 | 0.831, 0.880, 0.859, 0.832 |
 | 8 for each pass so far, simulated | 0.865, 0.849, 0.854, 0.855 | 0.840, 0.872, 0.889, 0.877 |
 | 16 for each pass, simulated | 0.863, 0.856, 0.857, 0.859 | 0.840, 0.872, 0.890, 0.868 |
+| **12 for each pass** | 0.866, 0.855, 0.857, 0.853 | 0.831, 0.883, 0.879, 0.860 |
 
 300 looked right until the planted words were tried: they were hidden six times in seven, and the log loss rose from 0.32 to 0.41. The need grows with the passes, so the threshold does too, by 12 rows a pass, up to 512.
+The films then get 0.937, 0.932, 0.937 and 0.941, against 0.939 to 0.943. The planted words still fall 0.028 short after 13 passes, and need early stopping.
 `weight_decay` and `dropout` did nothing (0.797 and 0.792 at the end). In simulation, dropping half of all words gave 0.838, and weighing words by their counts 0.808.
 
 ## The last reading and the trend
