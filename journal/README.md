@@ -21,6 +21,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [A sparse spool](sparse-spool.md) | How the sample stays as small as its rows, and why one scan serves every pass |
 | [Large joins in slices](source-slices.md) | How a source is read when its joins are far larger than memory |
 | [Keeping what was drawn](kept-samples.md) | How a scan outlasts its nodes and its leader |
+| [One pass](one-pass.md) | How one scan gives the batches, the held-out rows and the counts, though rows repeat |
 | [Series and free text](series-and-text.md) | How readings in their order, and words, become inputs |
 | [Keys without a map](embeddings.md) | How tables of vectors are addressed, spread, updated and committed |
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |

@@ -93,8 +93,7 @@ An absent leader hands over without waiting for its piece, so that one may be re
 
 ## How the next steps would build on it
 
-**One pass.** A collector that holds a draw, a hold and a census would save and load all three, with the holdout's condition as a column. The obstacle is numbering, which must precede the sides. Take every row for a first copy, as the draw does, and correct afterwards from the one shelf of hashes:
-for a repeated row, the count gives every copy's side, rank and segment. `SourceScan.Repeats` and the numbering queries then go, and a gather is needed only for strays. The hash should grow to 96 bits first, since 10¹¹ rows have 270 false repeats.
+**One pass** has since been [built](one-pass.md).
 
 **Drawing before the join.** Where the `id` comes from one table, a first scan of that table, in shares of files, chooses the ids. Its result is kept under a name, as the repeated hashes are. The join then has a small side, so `DivisibleTables` shares out the large one.
 An aggregation by the `id` needs the shares' partial rows brought together, which is what a gather does. Where keys are scattered, partition once: units of files shelve their rows by bucket, and a second scan's units are the buckets.

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** not recorded
 - **Reproduction:** none; it came with [the numbering of copies](holdout-took-all-copies-of-a-row.md), and was in no release
-- **Test:** `SamplingTest.aRepeatedVectorIsNumberedWithoutScanningTheOthers`, `RepeatedHashesTest`, `feed/repeated-rows.sql`
+- **Test:** `SamplingTest.aShortRunDoesNotScanTheVectors`, `feed/repeated-rows.sql`
 
 **How it showed.** A model on 200,000 vectors of 784 numbers trained in 11 s on three nodes of 1536M. After 200 copies of one row were inserted, its next job failed for memory. Before copies were numbered, such a job needed no such memory.
 

@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** a trial of 45dc9e81 on tables larger than the nodes' memory
 - **Reproduction:** B204, which holds now
-- **Test:** `KeptScansTest.heldOutRowsAreThoseOfOneScan`, `RepeatedHashesTest`
+- **Test:** `KeptScansTest.heldOutRowsAreThoseOfOneScan`
 
 **How it showed.** With a holdout and no `id`, a job read its table 11 times.
 

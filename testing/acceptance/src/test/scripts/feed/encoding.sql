@@ -110,8 +110,6 @@ SELECT * FROM TABLE(training_batch('enc_raw', 1));
 > ERROR: Model 'enc_raw' has no id option, so its batches cannot be listed
 SELECT * FROM TABLE(feed_scan('guess', TABLE(parcels)));
 > ERROR: feed_scan is for the database's own use
-SELECT * FROM TABLE(feed_repeats('guess', TABLE(parcels)));
-> ERROR: feed_repeats is for the database's own use
 
 -- An input that overflows the arithmetic has no likeliest class, and is not right by luck. Only a raw number can do that.
 CREATE MODEL enc_unbounded WITH (label = 'size', hidden = ARRAY[8], standardize = false) AS SELECT kg, size FROM parcels;

@@ -4,9 +4,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the model learns to predict. */
@@ -38,6 +42,15 @@ public sealed interface PredictionTarget {
 
         public Classes(String column, String type, List<String> values, List<Double> weights) {
             this(column, type, values, weights, List.of());
+        }
+
+        /** The position of the class that an option names, which may spell a number in another way. */
+        public OptionalInt positionOf(String name) {
+            Double number = Doubles.tryParse(name);
+            IntPredicate equalNumber = at -> number != null && number.equals(Doubles.tryParse(values.get(at)));
+            return values.contains(name)
+                    ? OptionalInt.of(values.indexOf(name))
+                    : IntStream.range(0, values.size()).filter(equalNumber).findFirst();
         }
 
         /** Every class that has a position. */

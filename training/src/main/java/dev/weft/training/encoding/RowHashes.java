@@ -32,6 +32,11 @@ public final class RowHashes {
         return contents;
     }
 
+    /** Turns the hash of a row's values into one that differs among its copies. The first, whose number is 0, keeps it. */
+    public static long ofCopy(long content, long copy) {
+        return copy == 0 ? content : combine(content, copy);
+    }
+
     /** A cryptographic hash of a row that has been written out, by which rows may be taken for copies. */
     public static long digest(ByteBuffer row) {
         return Hashing.sha256().hashBytes(row).asLong();

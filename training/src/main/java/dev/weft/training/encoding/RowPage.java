@@ -2,19 +2,16 @@ package dev.weft.training.encoding;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.IntToLongFunction;
 
 /**
  * A page of rows, column by column.
  *
- * @param copyNumbers if the scan has numbered each row's copies, which of them this is, from 0
  * @param retyped by position, for each column that had another type when the holdout was split, the hash of a row in that type
  */
-public record RowPage(
-        int size, List<Cells> columns, Optional<Cells> copyNumbers, Map<Integer, IntToLongFunction> retyped) {
+public record RowPage(int size, List<Cells> columns, Map<Integer, IntToLongFunction> retyped) {
     public RowPage(int size, List<Cells> columns) {
-        this(size, columns, Optional.empty(), Map.of());
+        this(size, columns, Map.of());
     }
 
     public Cells column(int position) {
@@ -27,18 +24,7 @@ public record RowPage(
         return asItWas == null ? columns.get(column).hash(row) : asItWas.applyAsLong(row);
     }
 
-    /** The same rows, with the last column taken for the numbers of their copies. */
-    public RowPage numberedByLastColumn() {
-        return new RowPage(size, columns.subList(0, columns.size() - 1), Optional.of(columns.getLast()), retyped);
-    }
-
-    /** Turns the hash of a row's values into one that differs among its copies, if they are numbered. The first keeps it. */
-    public long ofThisCopy(long content, int row) {
-        long copy = copyOf(row);
-        return copy == 0 ? content : RowHashes.combine(content, copy);
-    }
-
-    public long copyOf(int row) {
-        return copyNumbers.isPresent() ? (long) copyNumbers.get().number(row) : 0;
+    public RowPage withoutLastColumn() {
+        return new RowPage(size, columns.subList(0, columns.size() - 1), retyped);
     }
 }

@@ -28,6 +28,9 @@ public record ModelDefinition(
         Optional<String> transform,
         boolean evenTies,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean precisionByWidth) {
+    /** A name that no column of a user's has. */
+    public static final String HELD_OUT = "$held out 9c4e71b0";
+
     private static final long ROWS_FOR_A_SECOND_LAYER = 10_000;
 
     public static ModelDefinition of(Map<String, Object> options, SourceQuery source, Optional<String> ownProgram) {
@@ -182,6 +185,14 @@ public record ModelDefinition(
     /** The query of all rows, held out or not. */
     public SourceQuery wholeSource() {
         return transformed(Optional.empty());
+    }
+
+    /** That query with one more column, {@link #HELD_OUT}, if a condition picks the held-out rows. */
+    public Optional<SourceQuery> markedSource() {
+        return options.validation()
+                .flatMap(ValidationOptions::condition)
+                .map(condition -> source.withSql("SELECT %s\n, IF((\n%s\n), 1, 0) AS \"%s\"\nFROM (\n%s\n)"
+                        .formatted(transform.orElse("*"), condition, HELD_OUT, source.sql())));
     }
 
     private SourceQuery filtered(String test) {

@@ -4,9 +4,10 @@ import dev.weft.training.encoding.Encoding;
 import java.util.Optional;
 
 /**
- * Everything that the batches depend on.
+ * Everything that the batches depend on, and what else is drawn with them.
  *
- * @param leftOut the rows that a holdout's condition keeps out of the source. They are in no batch, and are only counted
+ * @param source without the rows that a holdout's condition picks
+ * @param marked the source with those rows, and with a column that marks them
  * @param inPortions whether a heavy row is dealt as several lighter ones. That suits only a program whose loss is a weighted mean
  */
 public record FeedSpec(
@@ -14,8 +15,10 @@ public record FeedSpec(
         Encoding encoding,
         long seed,
         int batchSize,
-        Optional<FrozenQuery> leftOut,
-        boolean inPortions) {
+        Optional<SourceQuery> marked,
+        Optional<HeldOutSample> heldOut,
+        boolean inPortions,
+        Thinning thinning) {
     public FeedSpec(FrozenQuery source, Encoding encoding, long seed, int batchSize) {
         this(
                 source,
@@ -23,10 +26,21 @@ public record FeedSpec(
                 seed,
                 batchSize,
                 Optional.empty(),
-                encoding.sampleWeight().isPresent());
+                Optional.empty(),
+                encoding.sampleWeight().isPresent(),
+                Thinning.NONE);
     }
 
-    public FeedSpec inBatchesOf(int size) {
-        return new FeedSpec(source, encoding, seed, size, leftOut, inPortions);
+    /** The same order for models that start from nothing, in batches of one row. */
+    public FeedSpec rowByRow() {
+        return new FeedSpec(
+                source,
+                encoding,
+                seed,
+                1,
+                marked,
+                heldOut,
+                inPortions,
+                new Thinning(thinning.chances(), 0, Optional.empty()));
     }
 }

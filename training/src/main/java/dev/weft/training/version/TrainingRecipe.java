@@ -4,10 +4,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.model.Model;
-import dev.weft.training.model.ValidationOptions;
+import dev.weft.training.model.ModelOptions;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.HeldOutSample;
+import dev.weft.training.source.Thinning;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -34,16 +37,19 @@ public record TrainingRecipe(
     }
 
     public FeedSpec feedSpec(Store store) {
+        Encoding encoding = model.encoding(store);
+        ModelOptions options = model.options();
         return new FeedSpec(
                 source,
-                model.encoding(store),
-                model.options().seed(),
-                model.options().batchSize(),
-                model.options()
-                        .validation()
-                        .flatMap(ValidationOptions::condition)
-                        .map(_ -> source.running(model.definition().heldOutSource())),
-                model.options().weighsRows() && model.program().reads(BatchPart.RELATIVE_WEIGHTS));
+                encoding,
+                options.seed(),
+                options.batchSize(),
+                model.definition().markedSource(),
+                options.validation()
+                        .map(checks -> HeldOutSample.of(
+                                model.definition().heldOutSource(), encoding, checks.rowsToDraw(options.batchSize()))),
+                options.weighsRows() && model.program().reads(BatchPart.RELATIVE_WEIGHTS),
+                Thinning.NONE);
     }
 
     /** What a record of the recipe must keep alive. */

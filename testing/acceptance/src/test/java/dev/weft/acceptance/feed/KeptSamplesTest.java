@@ -68,8 +68,8 @@ final class KeptSamplesTest {
             long before = sql.longValue(SCANS);
             assertThat(train(sql, ") AS " + source, "")).isEqualTo(train(whole, ") AS " + source, ""));
             assertThat(sql.longValue(SCANS) - before)
-                    .as("queries, with those of CREATE MODEL and of the check for a constant")
-                    .isEqualTo(pieces + 2);
+                    .as("queries, with that of CREATE MODEL")
+                    .isEqualTo(pieces + 1);
         }
     }
 

@@ -129,20 +129,18 @@ final class SamplingTest {
         assertThat(megabytesByScan("FROM wide WHERE account"))
                 .as("of 292")
                 .anySatisfy(megabytes -> assertThat(megabytes).isBetween(1L, 25L));
-    }
 
-    /** The table has 41 MB of vectors. */
-    @Test
-    void aRepeatedVectorIsNumberedWithoutScanningTheOthers() {
-        sql.execute("CREATE TABLE echoes AS SELECT signal, label FROM TABLE(generate_examples(rows => 40000))");
-        sql.execute("INSERT INTO echoes SELECT signal, label FROM (TABLE echoes LIMIT 1), TABLE(sequence(1, 200))");
+        // Nor does the scan that gathers the copies of a repeated vector, on both sides of a holdout.
+        sql.execute("INSERT INTO wide SELECT one.* FROM (TABLE wide LIMIT 1) one, TABLE(sequence(1, 1000))");
         sql.execute("""
-                CREATE MODEL echoed WITH (label = 'label', hidden = ARRAY[4], holdout = 0.1)
-                AS SELECT * FROM echoes WHERE label >= 0""");
+                CREATE MODEL echoed WITH (label = 'label', hidden = ARRAY[4], holdout = 0.02, holdout_rows = 100)
+                AS SELECT signal, label FROM wide WHERE label >= 0""");
         sql.execute("TRAIN MODEL echoed FOR 1 ITERATIONS");
-        assertThat(megabytesByScan("row_number%FROM echoes WHERE label"))
-                .isNotEmpty()
-                .allSatisfy(megabytes -> assertThat(megabytes).isLessThan(10));
+        assertThat(megabytesByScan("FROM wide WHERE label"))
+                .as("those of CREATE MODEL, the draw and the gathering, as each of three gateways lists them")
+                .hasSize(9)
+                .filteredOn(megabytes -> megabytes > 25)
+                .hasSize(3);
     }
 
     /** The table has 45 MB, and the source needs two of its six columns in a quarter of its rows. */

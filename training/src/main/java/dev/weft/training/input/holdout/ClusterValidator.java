@@ -23,20 +23,18 @@ import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.encoding.FeatureEncoder;
-import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.FeedException;
-import dev.weft.training.input.scan.CopyNumbering;
 import dev.weft.training.input.scan.LowestRows;
-import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.Pass;
 import dev.weft.training.input.scan.ScanRunner;
-import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.spool.ClusterFeeds;
+import dev.weft.training.input.spool.KeptHeldOut;
 import dev.weft.training.input.spool.RecentRows;
 import dev.weft.training.model.Loans;
 import dev.weft.training.model.Model;
@@ -68,9 +66,6 @@ import java.util.stream.Stream;
 public final class ClusterValidator implements Validator {
     private static final Logger LOG = Logger.get(ClusterValidator.class);
     private static final int FORMAT = 1;
-    /** Fewer rows are drawn of a source whose vectors would take more than this. */
-    private static final long DRAWN_BYTES_MAX = 256L << 20;
-
     private static final int FILES_READ_AT_ONCE = 8;
     private static final Duration SCORING_TIMEOUT = Duration.ofMinutes(30);
 
@@ -114,18 +109,17 @@ public final class ClusterValidator implements Validator {
     private final ClusterNode node;
     private final Store store;
     private final Scorers scorers;
-    private final SourceEngine sourceEngine;
+
     private final CheckDealer dealer;
     private final ClusterFeeds feeds;
     private final ScanRunner scans;
     private final Drawings drawings;
 
-    public ClusterValidator(
-            ClusterNode node, Store store, Scorers scorers, SourceEngine sourceEngine, ClusterFeeds feeds) {
+    public ClusterValidator(ClusterNode node, Store store, Scorers scorers, ClusterFeeds feeds) {
         this.node = node;
         this.store = store;
         this.scorers = scorers;
-        this.sourceEngine = sourceEngine;
+
         this.feeds = feeds;
         this.scans = feeds.scans();
         this.drawings = Drawings.NONE;
@@ -138,7 +132,7 @@ public final class ClusterValidator implements Validator {
         node = shared.node;
         store = shared.store;
         scorers = shared.scorers;
-        sourceEngine = shared.sourceEngine;
+
         feeds = shared.feeds;
         scans = shared.scans;
         dealer = shared.dealer;
@@ -153,27 +147,18 @@ public final class ClusterValidator implements Validator {
     @Override
     public FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease) {
         return drawn.map(Version.HeldOut::rows).filter(this::isAtHand).orElseGet(() -> {
-            Model model = recipe.model();
-            String name = "held-out/"
-                    + Drawings.nameOf(heldOutSource(recipe), model.inputs().encoding(), rowsToDraw(model));
+            KeptHeldOut kept = KeptHeldOut.of(store, drawings, recipe.feedSpec(store));
+            String name = kept.name();
             return scans.alone(
                     name,
                     () -> Optional.ofNullable(drawings.all().get(name))
                             .filter(this::isAtHand)
                             .orElseGet(() -> {
-                                FileRef rows = ProgressWatch.asOneTry(
-                                        () -> draw(recipe, scans.keepingIn(drawings, name + "/"), lease));
+                                FileRef rows = ProgressWatch.asOneTry(() -> draw(recipe, kept, lease));
                                 drawings.keep(name, rows, lease, name + "/");
                                 return rows;
                             }));
         });
-    }
-
-    private static int rowsToDraw(Model model) {
-        return model.options()
-                .validation()
-                .orElseThrow()
-                .rowsToDraw(model.options().batchSize());
     }
 
     private boolean isAtHand(FileRef rows) {
@@ -204,20 +189,11 @@ public final class ClusterValidator implements Validator {
                 .isEmpty();
     }
 
-    private FileRef draw(TrainingRecipe recipe, ScanRunner keeping, Lease lease) {
-        Encoding encoding = recipe.model().encoding(store);
-
-        int count = Math.clamp(DRAWN_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, rowsToDraw(recipe.model()));
-        FrozenQuery source = heldOutSource(recipe);
-        List<SourceColumn> all = sourceEngine.columns(source);
-        List<SourceColumn> columns = encoding.columns().stream()
-                .map(name -> all.get(SourceColumn.positionOf(name, all)))
-                .toList();
+    private FileRef draw(TrainingRecipe recipe, KeptHeldOut kept, Lease lease) {
+        Encoding encoding = kept.encoding();
+        List<SourceColumn> columns = scans.columnsOf(kept.source(), encoding);
         Stopwatch took = Stopwatch.createStarted();
-
-        long seed = encoding.holdout().map(Holdout::seed).orElse(Holdout.COMMON_SEED);
-        var hold = new SourceScan.Hold(encoding, seed, count, (double) (encoding.rows() - encoding.trainingRows()));
-        LowestRows rows = LowestRows.of(hold, task -> keeping.run(source, task), lease);
+        LowestRows rows = kept.take(scans, this::isAtHand, lease);
         if (rows.files().isEmpty()) {
             throw new FeedException.NothingHeldOut();
         }
@@ -422,28 +398,29 @@ public final class ClusterValidator implements Validator {
     @Override
     public double errorOfGapOnAllHeldOutRows(TrainingRecipe recipe, Version version, Scorers.Subject other) {
         Encoding encoding = recipe.model().encoding(store);
-        var task = new SourceScan.Compare(
-                new Scorers.Subject(recipe.model(), version),
-                other,
-                encoding.columns(),
-                CopyNumbering.forSides(encoding));
+        var task = new SourceScan.Compare(new Scorers.Subject(recipe.model(), version), other);
         LossGap gap = LossGap.empty();
-        try (ScanResult scan = scans.run(heldOutSource(recipe), task)) {
-            scan.forEachReport(LossGap.class, (_, part) -> gap.add(part));
-        }
+        Pass.withoutExamples(
+                scans,
+                heldOutSource(recipe),
+                encoding,
+                Optional.of(task),
+                (scan, _, _) -> scan.forEachHeldOutReport(LossGap.class, gap::add));
         return gap.standardError();
     }
 
     @Override
     public float lossOfAllHeldOutRows(TrainingRecipe recipe, Version version) {
         Encoding encoding = recipe.model().encoding(store);
-        var task = new SourceScan.Validate(
-                new Scorers.Subject(recipe.model(), version), encoding.columns(), CopyNumbering.forSides(encoding));
+        var task = new SourceScan.Validate(new Scorers.Subject(recipe.model(), version));
         Metrics total = Metrics.empty(
                 encoding.target().orElseThrow(), recipe.model().options().quantile());
-        try (ScanResult scan = scans.run(heldOutSource(recipe), task)) {
-            scan.forEachReport(Metrics.class, (_, part) -> total.add(part));
-        }
+        Pass.withoutExamples(
+                scans,
+                heldOutSource(recipe),
+                encoding,
+                Optional.of(task),
+                (scan, _, _) -> scan.forEachHeldOutReport(Metrics.class, total::add));
         if (total.rows() == 0) {
             throw new FeedException.NothingHeldOut();
         }

@@ -11,9 +11,17 @@ public record Window(Shuffle shuffle, SegmentRange segments) {
         return segments.slotOf(shuffle, shuffle.segmentOf(content, copy));
     }
 
-    /** Whether the first copy of a content is in the window. */
-    public boolean isHomeOf(long content) {
-        return slotOf(content, 0) < size();
+    /** Which of a content's first so many copies is the first in the window. It is their number if none is. */
+    public long firstInside(long content, long copies) {
+        long copy = 0;
+        while (copy < copies && slotOf(content, copy) >= size()) {
+            copy++;
+        }
+        return copy;
+    }
+
+    public boolean servesEveryPass() {
+        return segments.servesEveryPass(shuffle);
     }
 
     /** The share of a pass that the window is expected to hold. */

@@ -70,14 +70,14 @@ final class BucketReader {
         Shelves shelves = shelvesOfScan.apply(bucket.scan);
         int count = (int) Math.min(PARTS_MAX, Math.ceilDiv(bucket.bytes, PART_BYTES));
         try (SpoolPieceWriter parts = shelves.loose(count)) {
-            var combiner = new RecordCombiner(
-                    parts, content -> Bucketing.PARTS_OF_A_BUCKET.of(content, count), COMBINED_RECORDS);
+            var combiner = new RecordCombiner(parts, COMBINED_RECORDS);
             fetch(
                     bucket,
                     chunk -> load(
                             chunk.records().remaining(),
                             into -> into.accept(chunk),
-                            records -> records.addTo(combiner)));
+                            records -> records.addTo(
+                                    combiner, content -> Bucketing.PARTS_OF_A_BUCKET.of(content, count))));
             combiner.flush();
             long[] bytes = parts.bytesBySlot();
             for (int part = 0; part < count; part++) {

@@ -14,10 +14,9 @@ import dev.weft.training.scoring.metrics.Metrics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 
 /** Scores the held-out rows with two versions of one encoding, and reports their {@link LossGap}. */
-final class CompareCollector implements ScanCollector {
+final class CompareCollector implements HeldOutUse {
     private final SourceScan.Compare task;
     private final Scorers scorers;
     private final LossGap total = LossGap.empty();
@@ -28,16 +27,13 @@ final class CompareCollector implements ScanCollector {
     }
 
     @Override
-    public ScanLane open(List<SourceColumn> columns) {
+    public Lane openHeldOut(List<SourceColumn> columns) {
         Encoding encoding = scorers.of(task.subject()).encoding();
         PredictionTarget target = encoding.target().orElseThrow();
-        var examples = new ExampleReader(encoding, columns);
+
         var labels = new LabelEncoder(target, columns);
         var weights = new SampleWeights(encoding, columns);
-        return rows -> {
-            int[] held = IntStream.range(0, rows.size())
-                    .filter(row -> examples.isHeldOut(rows, row))
-                    .toArray();
+        return (rows, held, _) -> {
             double[] actual = Arrays.stream(held)
                     .mapToDouble(row -> labels.actual(rows, row))
                     .toArray();

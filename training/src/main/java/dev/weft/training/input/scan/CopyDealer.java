@@ -3,51 +3,61 @@ package dev.weft.training.input.scan;
 import com.google.common.base.Throwables;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
-import dev.weft.training.input.order.SegmentRange;
-import dev.weft.training.input.order.Shuffle;
-import dev.weft.training.input.order.Window;
+import dev.weft.training.encoding.RowHashes;
+import dev.weft.training.encoding.RowPage;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.scan.BucketReader.Bucket;
 import dev.weft.training.input.scan.Shelves.Shelf;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
- * Does a node's part in giving each copy of a row a segment of its own. That takes the number of the row's copies in the whole
+ * Does a node's part in giving each copy of a row a side, a rank and a segment of its own. That takes the number of the row's copies in the whole
  * source, which is known only where a bucket has been brought together.
  */
 final class CopyDealer {
     /** Finds what repeats in a bucket of hashes, and shelves the filter of its strays. */
     static final Endpoint<TallyRequest, Tally> TALLY = new Endpoint<>("feed.tally", TallyRequest.class, Tally.class);
 
-    /** Deals the copies in a bucket of rows, and shelves those that fall in the window. */
-    static final Endpoint<DealRequest, Void> DEAL = new Endpoint<>("feed.deal", DealRequest.class, Void.class);
+    /** Deals the copies in a bucket of examples, and answers with a correction of the counts. */
+    static final Endpoint<Bucket, DrawCounts> DEAL = new Endpoint<>("feed.deal", Bucket.class, DrawCounts.class);
 
-    /** Finds the hashes that come twice in a bucket. */
-    static final Endpoint<Bucket, RepeatedHashes> REPEATS =
-            new Endpoint<>("feed.repeats", Bucket.class, RepeatedHashes.class);
+    /** Hands the held-out copies in a bucket to the node's {@link HeldOutUse}. */
+    static final Endpoint<HandOnRequest, Void> HAND_ON =
+            new Endpoint<>("feed.hand-on", HandOnRequest.class, Void.class);
 
-    record TallyRequest(Bucket bucket, int buckets, Window window, StrayRows.Sizing strays) {}
+    private static final int COPIES_AT_ONCE = 1024;
+    private static final int BYTES_AT_ONCE = 1 << 20;
 
-    record DealRequest(Bucket bucket, Window window) {}
+    /** @param heldOut in place of the draw's own */
+    record TallyRequest(Bucket bucket, Optional<SourceScan.OfHeldOut> heldOut, StrayRows.Sizing strays) {}
+
+    record HandOnRequest(Bucket bucket, List<SourceColumn> columns) {}
 
     private final BucketReader buckets;
-    private final Function<String, Shelves> shelvesOfScan;
+    private final Function<String, ScanShare> shares;
 
-    CopyDealer(Rpc rpc, Function<String, Shelves> shelvesOfScan) {
-        this.shelvesOfScan = shelvesOfScan;
-        buckets = new BucketReader(rpc, shelvesOfScan);
+    CopyDealer(Rpc rpc, Function<String, ScanShare> shares) {
+        this.shares = shares;
+        buckets = new BucketReader(rpc, scan -> shares.apply(scan).shelves);
     }
 
     void serve(Rpc rpc) {
-        rpc.handle(REPEATS, bucket -> onOwnThread(() -> repeats(bucket)));
         rpc.handle(TALLY, request -> onOwnThread(() -> tally(request)));
+        rpc.handle(DEAL, bucket -> onOwnThread(() -> deal(bucket)));
         rpc.handle(
-                DEAL,
+                HAND_ON,
                 request -> onOwnThread(() -> {
-                    deal(request);
+                    handOn(request);
                     return null;
                 }));
     }
@@ -65,122 +75,107 @@ final class CopyDealer {
         }
     }
 
-    private RepeatedHashes repeats(Bucket bucket) {
-        var counter = new RepeatedHashes.Counter();
-        buckets.forEachPart(
-                bucket, part -> part.forEachRow((record, copies, _) -> counter.add(part.content(record), copies)));
-        return counter.found();
+    private static SourceScan.Draw drawOf(ScanShare share) {
+        return share.task instanceof SourceScan.Gather gather ? gather.draw() : (SourceScan.Draw) share.task;
     }
 
     private Tally tally(TallyRequest request) {
-        var counter = new Counter(request.window, new StrayRows(request.strays));
+        ScanShare share = shares.apply(request.bucket.scan());
+        SourceScan.Draw draw = drawOf(share);
+        var counter = new CopyCounter(request.heldOut.map(draw::with).orElse(draw), request.strays);
+        buckets.forEachPart(request.bucket, counter::add);
+        Tally tally = counter.tally(request.bucket.bytes() / SpoolPiece.USUAL_HEADER_BYTES);
+        if (tally.strays() + tally.heldOutStrays() > 0) {
+            share.shelves.open(Shelf.STRAYS, draw.hashBuckets()).add(request.bucket.slot(), counter.filter.toBytes());
+        }
+        return tally;
+    }
+
+    private DrawCounts deal(Bucket bucket) {
+        ScanShare share = shares.apply(bucket.scan());
+        SourceScan.Draw draw = drawOf(share);
+        var dealer = new ExampleDealer(
+                draw, share.shelves.open(Shelf.DEALT, draw.examples().slots()));
+        buckets.forEachPart(
+                bucket,
+                share.task instanceof SourceScan.Gather
+                        ? dealer::dealGathered
+                        : part -> dealer.dealDrawn(part, bucket.slot()));
+        return dealer.correction;
+    }
+
+    private void handOn(HandOnRequest request) {
+        ScanShare share = shares.apply(request.bucket.scan());
+        var rules = new DrawRules(drawOf(share));
+        var page =
+                new HeldOutPage(share.collector.heldOut().orElseThrow().openHeldOut(request.columns), request.columns);
         buckets.forEachPart(
                 request.bucket,
-                part -> part.forEachRow((record, copies, records) -> {
-                    counter.records += records;
-                    if (copies > 1) {
-                        counter.add(part.content(record), copies, records);
+                part -> part.forEachHash(true, (content, rows) -> {
+                    for (SpoolRecords.Row row : rows) {
+                        ByteCursor in = part.open(row.record());
+                        Lot lot = Lot.read(content, in);
+                        rules.requireDivisible(lot, row.copies());
+                        page.begin(in.memory().asSlice(in.offset()).toArray(ValueLayout.JAVA_BYTE));
+                        LongStream.range(0, row.copies())
+                                .filter(copy -> rules.holdsOut(lot, copy))
+                                .forEach(copy -> page.addCopy(RowHashes.ofCopy(content, copy)));
                     }
                 }));
-        if (counter.tally.strays() == 0) {
-            return counter.tally;
-        }
-        shelvesOfScan
-                .apply(request.bucket.scan())
-                .open(Shelf.STRAYS, request.buckets)
-                .add(request.bucket.slot(), counter.strays.toBytes());
-        long mistaken = (long) (counter.records * counter.strays.errorRate());
-        return counter.tally.plus(new Tally(0, 0, 0, mistaken, 0, 0));
+        page.flush();
     }
 
-    private static final class Counter {
-        final Window window;
-        final StrayRows strays;
-        Tally tally = Tally.NONE;
-        long records;
+    /** Makes pages of {@link StoredRows} again. */
+    private static final class HeldOutPage {
+        private final HeldOutUse.Lane lane;
+        private final List<SourceColumn> columns;
+        private final ByteSink stored = new ByteSink();
+        private final int[] rows = new int[COPIES_AT_ONCE];
+        private final long[] names = new long[COPIES_AT_ONCE];
+        private byte[] values = {};
+        private boolean isStored;
+        private int size;
+        private int copies;
 
-        Counter(Window window, StrayRows strays) {
-            this.window = window;
-            this.strays = strays;
+        HeldOutPage(HeldOutUse.Lane lane, List<SourceColumn> columns) {
+            this.lane = lane;
+            this.columns = columns;
         }
 
-        void add(long content, long copies, int recordsOfRow) {
-            Shuffle shuffle = window.shuffle();
-            SegmentRange range = window.segments();
-            long before = 0;
-            long inside = 0;
-            for (long copy = 0; copy < copies; copy++) {
-                int segment = shuffle.segmentOf(content, copy);
-                before += range.startsAfter(shuffle, segment) ? 1 : 0;
-                inside += range.contains(shuffle, segment) ? 1 : 0;
+        void begin(byte[] row) {
+            if (stored.size() >= BYTES_AT_ONCE) {
+                flush();
             }
-            boolean drawn = window.isHomeOf(content);
-            boolean stray = inside > 0 && !drawn;
-            if (stray) {
-                strays.add(content);
-            }
-            tally = tally.plus(new Tally(
-                    1,
-                    inside > 0 ? 1 : 0,
-                    stray ? 1 : 0,
-                    stray ? recordsOfRow : 0,
-                    before - (range.startsAfter(shuffle, shuffle.homeOf(content)) ? copies : 0),
-                    inside - (drawn ? copies : 0)));
-        }
-    }
-
-    private void deal(DealRequest request) {
-        SpoolPieceWriter dealt = shelvesOfScan.apply(request.bucket.scan()).open(Shelf.DEALT, request.window.size());
-        buckets.forEachPart(request.bucket, part -> {
-            var hand = new Hand(request.window, part, dealt);
-            part.forEachRow(hand);
-            dealt.take(hand.batch);
-        });
-    }
-
-    /** Deals the rows of one part. Different rows that share a hash come one after another, and their copies are numbered on. */
-    private static final class Hand implements SpoolRecords.RowVisitor {
-        final SpoolPieceWriter.Batch batch = new SpoolPieceWriter.Batch();
-        private final Window window;
-        private final SpoolRecords part;
-        private final SpoolPieceWriter dealt;
-        private final ByteSink payload = new ByteSink();
-        private final int[] copiesBySlot;
-        private final int[] slotsReached;
-        private long content;
-        private long nextCopy;
-
-        Hand(Window window, SpoolRecords part, SpoolPieceWriter dealt) {
-            this.window = window;
-            this.part = part;
-            this.dealt = dealt;
-            copiesBySlot = new int[window.size()];
-            slotsReached = new int[window.size()];
+            values = row;
+            isStored = false;
         }
 
-        @Override
-        public void visit(int record, long copies, int records) {
-            long hash = part.content(record);
-            long first = hash == content ? nextCopy : 0;
-            content = hash;
-            nextCopy = first + copies;
-            int reached = 0;
-            for (long copy = first; copy < first + copies; copy++) {
-                int slot = window.slotOf(hash, copy);
-                if (slot < copiesBySlot.length && copiesBySlot[slot]++ == 0) {
-                    slotsReached[reached++] = slot;
-                }
+        void addCopy(long name) {
+            if (!isStored) {
+                // The number of its copies, which nobody reads.
+                stored.putLong(0);
+                stored.put(values);
+                size++;
+                isStored = true;
             }
-            payload.clear();
-            payload.put(part.payload(record));
-            for (int index = 0; index < reached; index++) {
-                int slot = slotsReached[index];
-                batch.add(slot, hash, copiesBySlot[slot], payload, 0, payload.size());
-                copiesBySlot[slot] = 0;
-                if (batch.isFull()) {
-                    dealt.take(batch);
-                }
+            rows[copies] = size - 1;
+            names[copies++] = name;
+            if (copies == COPIES_AT_ONCE) {
+                flush();
             }
+        }
+
+        void flush() {
+            if (copies > 0) {
+                RowPage page = StoredRows.read(
+                                columns, Arrays.copyOf(stored.contents().array(), stored.size()))
+                        .page();
+                lane.add(page, Arrays.copyOf(rows, copies), Arrays.copyOf(names, copies));
+            }
+            stored.clear();
+            size = 0;
+            copies = 0;
+            isStored = false;
         }
     }
 }

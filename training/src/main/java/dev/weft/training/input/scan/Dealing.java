@@ -4,9 +4,14 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.store.Lease;
-import dev.weft.training.input.order.Window;
+import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.BucketReader.Bucket;
 import dev.weft.training.input.scan.Shelves.Shelf;
 import java.time.Duration;
@@ -20,7 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** Hands the buckets of a finished scan to its nodes' {@link CopyDealer}s, from the gateway. */
-public final class Dealing {
+final class Dealing {
     /** A lost node is noticed long before this. */
     private static final Duration BUCKET_TIMEOUT = Duration.ofHours(1);
 
@@ -32,46 +37,43 @@ public final class Dealing {
 
     private static final long FILTER_BYTES_MIN = 1 << 20;
 
+    private static final double STRAY_SHARE_MIN = 1e-3;
+
     private final ClusterNode node;
     private final ScanResult scan;
 
     private final Set<String> nodesWithStrays = ConcurrentHashMap.newKeySet();
 
-    public Dealing(ClusterNode node, ScanResult scan) {
+    Dealing(ClusterNode node, ScanResult scan) {
         this.node = node;
         this.scan = scan;
     }
 
     /** Counts the copies of every row of a {@link SourceScan.Draw}, from its buckets of hashes. */
-    public Tally tally(Window window, long sourceRows, long[] hashBytes) {
+    Tally tally(SourceScan.Draw draw, long sourceRows) {
         long memory =
                 scan.members().stream().mapToLong(Member::memoryBytes).min().orElse(0);
+        // Any row may have copies on both sides.
+        double share = Math.max(
+                draw.examples().share(),
+                draw.encoding().holdout().map(Holdout::share).orElse(STRAY_SHARE_MIN));
         var sizing = StrayRows.Sizing.of(
-                sourceRows, window.share(), hashBytes.length, Math.max(FILTER_BYTES_MIN, memory / SHARE_OF_MEMORY));
-        Queue<Tally> tallies = new ConcurrentLinkedQueue<>();
-        forEachBucket(Shelf.HASHES, hashBytes, (member, bucket) -> {
-            var request = new CopyDealer.TallyRequest(bucket, hashBytes.length, window, sizing);
-            Tally tally = node.rpc().call(member, CopyDealer.TALLY, request, BUCKET_TIMEOUT);
-            tallies.add(tally);
-            if (tally.strays() > 0) {
+                sourceRows, share, draw.hashBuckets(), Math.max(FILTER_BYTES_MIN, memory / SHARE_OF_MEMORY));
+        Tally[] total = {Tally.none(draw)};
+        forEachBucket(Shelf.HASHES, (member, bucket) -> {
+            Tally tally = call(member, CopyDealer.TALLY, new CopyDealer.TallyRequest(bucket, draw.heldOut(), sizing));
+            synchronized (total) {
+                total[0] = total[0].plus(tally);
+            }
+            if (tally.strays() + tally.heldOutStrays() > 0) {
                 nodesWithStrays.add(member.id());
             }
         });
-        return tallies.stream().reduce(Tally.NONE, Tally::plus);
-    }
-
-    /** Counts the buckets of a {@link SourceScan.Repeats}. */
-    RepeatedHashes findRepeats(long[] hashBytes) {
-        Queue<RepeatedHashes> found = new ConcurrentLinkedQueue<>();
-        forEachBucket(
-                Shelf.HASHES,
-                hashBytes,
-                (member, bucket) -> found.add(node.rpc().call(member, CopyDealer.REPEATS, bucket, BUCKET_TIMEOUT)));
-        return RepeatedHashes.union(found);
+        return total[0];
     }
 
     /** Puts the filters that {@link #tally} has made in the store. */
-    public List<StrayRows.Stored> storeStrays(Lease lease) {
+    List<StrayRows.Stored> storeStrays(Lease lease) {
         List<StrayRows.Stored> filters = new ArrayList<>();
         for (SealedPiece sealed : scan.seal(Shelf.STRAYS, nodesWithStrays, lease)) {
             SpoolPiece piece = sealed.piece();
@@ -85,14 +87,36 @@ public final class Dealing {
         return filters;
     }
 
-    /** Deals every copy of the rows that the scan has kept, and puts those that fall in the window in the store. */
-    public List<SealedPiece> deal(Window window, long[] rowBytes, Lease lease) {
+    /** Deals every copy of the examples that the scan has kept, corrects the counts, and puts those that fall in their windows in the store. */
+    List<SealedPiece> deal(DrawCounts counts, Lease lease) {
         Set<String> dealers = ConcurrentHashMap.newKeySet();
-        forEachBucket(Shelf.ROWS, rowBytes, (member, bucket) -> {
-            node.rpc().call(member, CopyDealer.DEAL, new CopyDealer.DealRequest(bucket, window), BUCKET_TIMEOUT);
+        forEachBucket(Shelf.ROWS, (member, bucket) -> {
+            DrawCounts correction = call(member, CopyDealer.DEAL, bucket);
+            synchronized (counts) {
+                counts.add(correction);
+            }
             dealers.add(member.id());
         });
         return scan.seal(Shelf.DEALT, dealers, lease);
+    }
+
+    /** Hands the held-out copies that the scan has shelved to the nodes' collectors. */
+    void handOnHeldOut(List<SourceColumn> columns) {
+        forEachBucket(
+                Shelf.HELD_OUT,
+                (member, bucket) -> call(member, CopyDealer.HAND_ON, new CopyDealer.HandOnRequest(bucket, columns)));
+    }
+
+    /** What the user has to mend must not pass for a fault of the cluster. */
+    private <Q, A> A call(Member member, Endpoint<Q, A> endpoint, Q request) {
+        try {
+            return node.rpc().call(member, endpoint, request, BUCKET_TIMEOUT);
+        } catch (RemoteFailure e) {
+            if (e.is(FeedException.class) || e.is(EncodingException.class)) {
+                throw new FeedException(String.valueOf(e.getMessage()));
+            }
+            throw e;
+        }
     }
 
     private static int bucketsAtOnce(Member member) {
@@ -101,7 +125,8 @@ public final class Dealing {
     }
 
     /** Each node takes the next bucket when it has finished one, so a slow node takes fewer. */
-    private void forEachBucket(Shelf shelf, long[] bytes, BiConsumer<Member, Bucket> work) {
+    private void forEachBucket(Shelf shelf, BiConsumer<Member, Bucket> work) {
+        long[] bytes = scan.shelved(shelf).bySlot();
         List<Peer.Named> peers = scan.members().stream()
                 .map(member -> new Peer.Named(member.id(), member.address()))
                 .toList();

@@ -1,193 +1,216 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.cluster.base.Json;
-import dev.weft.training.encoding.ConstantLoss;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounter;
-import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.drift.DriftMeter;
 import dev.weft.training.encoding.exact.ExactSum;
-import dev.weft.training.input.order.Portions;
-import dev.weft.training.input.order.SegmentRange;
-import dev.weft.training.input.order.Shuffle;
-import dev.weft.training.input.scan.Shelves.Shelf;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.DoubleAccumulator;
 
 /**
- * Hashes every row, encodes those whose home is in the window, and reports a {@link DrawResult}. That is the node's part of the
- * spool unless rows repeat, and the hashes are kept to find that out.
+ * Takes every row for a first copy. It encodes those that are trained on and whose home is in their window, hands on those that are held out, and
+ * reports a {@link DrawResult}. That is the node's part of a {@link Pass} unless rows repeat, and the hashes are kept to find that out.
  */
 final class DrawCollector implements KeptCollector {
-    private static final ByteSink NO_PAYLOAD = new ByteSink();
-
     /** A draw keeps only its share of the source, so it need combine only the commonest rows, and takes so much less memory. */
     private static final int FEWER_ROWS_HELD = 8;
 
     private final SourceScan.Draw draw;
-    private final Shuffle shuffle;
-    private final SegmentRange window;
+    private final DrawRules rules;
+    private final Optional<HeldOutUse> heldOut;
     private final SpoolPieceWriter drawn;
     private final SpoolPieceWriter hashes;
-    private final AtomicLong rows = new AtomicLong();
     private final AtomicLong examples = new AtomicLong();
-    private final DoubleAccumulator heaviest = new DoubleAccumulator(Math::max, 0);
-    private final AtomicLong rowsBefore = new AtomicLong();
-    private final AtomicReference<Findings> findings = new AtomicReference<>(Findings.NONE);
     private final KeyCounts keys;
-    private final ConstantLoss.Labels labels;
-    private final ExactSum weights = new ExactSum();
+    private DrawResult total;
 
-    DrawCollector(SourceScan.Draw draw, Shelves shelves) {
+    DrawCollector(SourceScan.Draw draw, Shelves shelves, Optional<HeldOutUse> heldOut) {
         this.draw = draw;
-        keys = KeyCounts.empty(draw.keyCounters());
-        labels = ConstantLoss.Labels.noneOf(draw.encoding());
-        shuffle = draw.window().shuffle();
-        window = draw.window().segments();
-        drawn = shelves.open(Shelf.ROWS, window.size());
-        hashes = shelves.open(Shelf.HASHES, Math.max(1, draw.hashBuckets()));
+        this.heldOut = heldOut;
+        rules = new DrawRules(draw);
+        total = DrawResult.none(draw, draw.examples().keyCounters());
+        keys = total.keys();
+        drawn = shelves.open(Shelves.Shelf.ROWS, Math.max(1, draw.examples().slots()));
+        hashes = shelves.open(Shelves.Shelf.HASHES, Math.max(1, draw.hashBuckets()));
     }
 
     @Override
     public ScanLane open(List<SourceColumn> columns) {
-        return new Lane(
-                new ExampleReader(draw.encoding(), columns),
-                new RowCounter(draw.encoding(), columns),
-                new DriftMeter(draw.encoding(), columns, /* readsVectors= */ false));
+        return new Lane(new DrawnPage.Reader(draw, columns));
     }
 
     /** Does all the work on a row without a lock. */
     private final class Lane implements ScanLane {
-        private final ExampleReader reader;
+        private final DrawnPage.Reader reader;
         private final RowCounter counter;
         private final DriftMeter meter;
+        private final Optional<HeldOutUse.Lane> heldOutLane;
+        private final DrawResult own = DrawResult.none(draw, List.of());
+        private final boolean classified = draw.encoding().target().orElse(null) instanceof PredictionTarget.Classes;
         private final ByteSink payload = new ByteSink();
-        private final ExactSum laneWeights = new ExactSum();
-        private final ConstantLoss.Labels laneLabels = ConstantLoss.Labels.noneOf(draw.encoding());
         private final RecordCombiner laneRows;
         private final RecordCombiner laneHashes;
+        private long candidates;
+        private float heaviest;
+        private boolean overflowed;
 
-        Lane(ExampleReader reader, RowCounter counter, DriftMeter meter) {
+        Lane(DrawnPage.Reader reader) {
             this.reader = reader;
-            this.counter = counter;
-            this.meter = meter;
+            counter = new RowCounter(draw.encoding(), reader.columns);
+            meter = new DriftMeter(draw.encoding(), reader.columns, /* readsVectors= */ false);
+            heldOutLane = heldOut.map(use -> use.openHeldOut(reader.columns));
             // The hashes are combined as a later scan would combine the rows, and so foretell how many records it would
             // make.
             int capacity = RecordCombiner.capacityFor(draw.encoding());
-            laneRows = new RecordCombiner(
-                    drawn,
-                    content -> window.slotOf(shuffle, shuffle.homeOf(content)),
-                    Math.ceilDiv(capacity, FEWER_ROWS_HELD));
-            laneHashes =
-                    new RecordCombiner(hashes, content -> Bucketing.HASHES.of(content, draw.hashBuckets()), capacity);
+            laneRows = new RecordCombiner(drawn, Math.ceilDiv(capacity, FEWER_ROWS_HELD));
+            laneHashes = new RecordCombiner(hashes, capacity);
         }
 
         @Override
-        public void add(RowPage page) {
+        public void add(RowPage read) {
+            DrawnPage page = reader.read(read);
             if (draw.counting()) {
-                counter.add(page, reader.rowsWithWeight(page));
+                counter.add(page.rows(), reader.examples.rowsWithWeight(page.rows()));
+                meter.add(page.rows(), page.usable());
             }
-            int[] usable = new int[page.size()];
-            int count = 0;
-            for (int row = 0; row < page.size(); row++) {
-                if (reader.isUsable(page, row)) {
-                    usable[count++] = row;
+            boolean[] held = new boolean[page.usable().length];
+            long added = 0;
+            for (int at = 0; at < held.length; at++) {
+                held[at] = rules.holdsOut(page.lots()[at], 0);
+                added += count(page, at, held[at]);
+                shelveHash(page.lots()[at], page.contents()[at]);
+            }
+            heldOutLane.ifPresent(lane -> page.handOn(at -> held[at], lane));
+            if (rules.spools()) {
+                overflowed = overflowed || examples.addAndGet(added) > rules.examples.examplesMax();
+                if (!overflowed) {
+                    spool(page, held);
                 }
             }
-            if (draw.counting()) {
-                meter.add(page, Arrays.copyOf(usable, count));
-            }
-            reader.sumUp(page, usable, count, laneWeights, laneLabels);
-            rows.addAndGet(count);
-            int[] portions = portionsOf(page, usable, count);
-            if (examples.get() > draw.rowsMax()
-                    || examples.addAndGet(Arrays.stream(portions).asLongStream().sum()) > draw.rowsMax()) {
-                return;
-            }
-            reader.countKeys(page, usable, count, keys);
-            long[] contents = RowHashes.ofEach(page);
-            long before = 0;
-            for (int index = 0; index < count; index++) {
-                int row = usable[index];
-                int home = shuffle.homeOf(contents[row]);
-                before += window.startsAfter(shuffle, home) ? portions[index] : 0;
-                if (window.contains(shuffle, home)) {
-                    payload.clear();
-                    reader.write(draw.payload(), page, row, payload);
-                    laneRows.add(contents[row], portions[index], payload);
-                }
-                if (draw.hashBuckets() > 0) {
-                    laneHashes.add(contents[row], portions[index], NO_PAYLOAD);
-                }
-            }
-            rowsBefore.addAndGet(before);
         }
 
-        private int[] portionsOf(RowPage page, int[] usable, int count) {
-            int[] portions = new int[count];
-            boolean whole = draw.portions().equals(Portions.WHOLE_ROWS);
-            float most = 0;
-            for (int index = 0; index < count; index++) {
-                float weight = whole ? 1 : reader.weight(page, usable[index]);
-                portions[index] = draw.portions().of(weight);
-                most = Math.max(most, weight);
+        /** Returns how many examples the row makes. */
+        private int count(DrawnPage page, int at, boolean held) {
+            Lot lot = page.lots()[at];
+            int portions = rules.portionsOf(lot);
+            own.counts().addRows(lot, portions, held ? 0 : 1, held ? 1 : 0);
+            if (lot.side() == Lot.Side.HELD_OUT) {
+                own.heldOut()[lot.label()]++;
+                return 0;
             }
-            heaviest.accumulate(most);
+            own.byCopy()[lot.label()] += lot.side() == Lot.Side.BY_COPY ? 1 : 0;
+            float weight = rules.weightOf(lot);
+            candidates++;
+            heaviest = Math.max(heaviest, weight);
+            if (weight != 1) {
+                own.candidates().weights().add(weight);
+                own.candidates().weights().add(-1);
+            }
+            if (classified) {
+                own.labels().addClass(lot.label(), weight);
+            } else {
+                own.labels().addQuantity(page.labels()[at], weight);
+            }
+            if (held || !rules.spools()) {
+                return 0;
+            }
+            own.counts().place(rules.stratumOf(lot), rules.windowOf(lot), page.contents()[at], 0, portions);
             return portions;
+        }
+
+        private void shelveHash(Lot lot, long content) {
+            boolean copiesMatter = switch (lot.side()) {
+                case TRAINED -> rules.spools() && !rules.windowOf(lot).shuffle().singleSegment();
+                case HELD_OUT -> draw.heldOut().orElse(null) instanceof SourceScan.Hold;
+                case BY_COPY -> true;
+            };
+            if (copiesMatter && draw.hashBuckets() > 0) {
+                payload.clear();
+                lot.write(content, payload);
+                laneHashes.add(Bucketing.HASHES.of(content, draw.hashBuckets()), content, 1, payload);
+            }
+        }
+
+        private void spool(DrawnPage page, boolean[] held) {
+            int[] ofCandidates = new int[held.length];
+            int count = 0;
+            for (int at = 0; at < held.length; at++) {
+                Lot lot = page.lots()[at];
+                if (lot.side() != Lot.Side.HELD_OUT) {
+                    ofCandidates[count++] = page.usable()[at];
+                }
+                int slot = held[at] ? -1 : rules.slotOf(lot, page.contents()[at]);
+                if (slot >= 0) {
+                    payload.clear();
+                    reader.examples.write(rules.examples.payload(), page.rows(), page.usable()[at], payload);
+                    laneRows.add(slot, page.contents()[at], rules.portionsOf(lot), payload);
+                }
+            }
+            reader.examples.countKeys(page.rows(), ofCandidates, count, keys);
         }
 
         @Override
         public void finish() {
             laneRows.flush();
             laneHashes.flush();
-            synchronized (weights) {
-                weights.add(laneWeights);
-                labels.add(laneLabels);
-            }
-            findings.accumulateAndGet(new Findings(counter.counts(), meter.finish()), Findings::plus);
+            ExactSum weights = own.candidates().weights();
+            weights.add((double) candidates);
+            addUp(new DrawResult(
+                    own.counts(),
+                    own.byCopy(),
+                    own.heldOut(),
+                    new DrawResult.Candidates(candidates, weights, heaviest, overflowed),
+                    own.labels(),
+                    own.keys(),
+                    new Findings(counter.counts(), meter.finish())));
         }
     }
 
+    private synchronized void addUp(DrawResult more) {
+        total = total.plus(more);
+    }
+
     @Override
-    public byte[] report() {
-        return Json.toBytes(new DrawResult(
-                rows.get(),
-                examples.get(),
-                Math.min(Float.MAX_VALUE, heaviest.floatValue()),
-                rowsBefore.get(),
-                Arrays.stream(drawn.rowsBySlot()).sum(),
-                drawn.bytesBySlot(),
-                hashes.bytesBySlot(),
-                findings.get(),
-                weights,
-                labels,
-                keys));
+    public synchronized byte[] report() {
+        return Json.toBytes(total);
+    }
+
+    @Override
+    public Optional<HeldOutUse> heldOut() {
+        return heldOut;
+    }
+
+    @Override
+    public synchronized long heldOutRows() {
+        return Arrays.stream(total.counts().heldOut()).sum();
     }
 
     @Override
     public void save(DataOutput out) throws IOException {
         KeptCollector.write(report(), out);
+        if (heldOut.isPresent()) {
+            heldOut.get().save(out);
+        }
     }
 
     @Override
     public void load(DataInput in) throws IOException {
-        DrawResult saved = Json.read(KeptCollector.read(in), DrawResult.class);
-        rows.addAndGet(saved.rows());
-        examples.addAndGet(saved.examples());
-        heaviest.accumulate(saved.heaviest());
-        rowsBefore.addAndGet(saved.rowsBefore());
-        findings.accumulateAndGet(saved.findings(), Findings::plus);
-        keys.add(saved.keys());
-        synchronized (weights) {
-            weights.add(saved.weights());
-            labels.add(saved.labels());
+        addUp(Json.read(KeptCollector.read(in), DrawResult.class));
+        if (heldOut.isPresent()) {
+            heldOut.get().load(in);
         }
+    }
+
+    @Override
+    public void close() {
+        heldOut.ifPresent(HeldOutUse::close);
     }
 }

@@ -1,13 +1,11 @@
 package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.Cells;
-import dev.weft.training.encoding.ConstantLoss;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.encoding.exact.ExactSum;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +18,6 @@ public final class ExampleReader {
     private final Optional<LabelEncoder> labels;
     private final boolean classified;
     private final int idColumn;
-    private final Optional<HoldoutSides> holdout;
 
     ExampleReader(Encoding encoding, List<SourceColumn> columns) {
         examples = new ExampleWriter(encoding, columns);
@@ -29,21 +26,6 @@ public final class ExampleReader {
         idColumn = encoding.id()
                 .map(id -> SourceColumn.positionOf(id.column(), columns))
                 .orElse(-1);
-        holdout = encoding.holdout().map(share -> new HoldoutSides(share, encoding.exactHashes(), idColumn, columns));
-    }
-
-    boolean isUsable(RowPage rowPage, int row) {
-        return Double.isFinite(label(rowPage, row))
-                && (holdout.isEmpty() || !holdout.get().holdsOut(rowPage, row));
-    }
-
-    /**
-     * Whether a row is one to validate on. A holdout that is given as a condition is a part of the query, which then
-     * returns no other rows.
-     */
-    boolean isHeldOut(RowPage rowPage, int row) {
-        return Double.isFinite(label(rowPage, row))
-                && (holdout.isEmpty() || holdout.get().holdsOut(rowPage, row));
     }
 
     /** The rows that count at all, with or without a label. */
@@ -53,26 +35,13 @@ public final class ExampleReader {
                 .toArray();
     }
 
-    /** Adds the weights and the labels of the first so many of some usable rows. */
-    void sumUp(RowPage rowPage, int[] rows, int count, ExactSum weights, ConstantLoss.Labels seen) {
-        weights.add(count);
-        for (int index = 0; index < count; index++) {
-            double label = label(rowPage, rows[index]);
-            double weight = examples.weight(rowPage, rows[index], label);
-            if (weight != 1) {
-                weights.add(weight);
-                weights.add(-1);
-            }
-            if (classified) {
-                seen.addClass((int) label, weight);
-            } else {
-                seen.addQuantity(label, weight);
-            }
-        }
+    /** The position of a label's class, or 0. */
+    int classOf(double label) {
+        return classified ? (int) label : 0;
     }
 
-    float weight(RowPage rowPage, int row) {
-        return examples.spooledWeight(rowPage, row, label(rowPage, row));
+    float ownWeight(RowPage rowPage, int row, double label) {
+        return examples.ownWeight(rowPage, row, label);
     }
 
     /** Counts the keys of the first so many of some rows. */

@@ -71,20 +71,13 @@ final class ExampleWriter {
         return weights.isPresent() && weights.get().isZero(page, row);
     }
 
-    /** A row's own weight times that of its class. */
-    double weight(RowPage page, int row, double label) {
-        return (weights.isPresent() ? weights.get().of(page, row) : 1) * classWeight(label);
-    }
-
-    /** That weight as {@link ExampleFormat#readWeight} will find it. */
-    float spooledWeight(RowPage page, int row, double label) {
-        return (float) classWeight(label) * (weights.isPresent() ? ownWeight(weights.get(), page, row, label) : 1);
-    }
-
-    private float ownWeight(SampleWeights column, RowPage page, int row, double label) {
-        float weight = column.of(page, row);
+    float ownWeight(RowPage page, int row, double label) {
+        if (weights.isEmpty()) {
+            return 1;
+        }
+        float weight = weights.get().of(page, row);
         if (weight * classWeight(label) > WEIGHT_MAX) {
-            throw column.tooLarge();
+            throw weights.get().tooLarge();
         }
         return weight;
     }
@@ -100,7 +93,7 @@ final class ExampleWriter {
             out.putFloat((float) label);
         }
         if (weights.isPresent()) {
-            out.putFloat(ownWeight(weights.get(), page, row, label));
+            out.putFloat(ownWeight(page, row, label));
         }
         for (int feature = 0; feature < writers.length; feature++) {
             writers[feature].write(page.column(positions[feature]), row, out);

@@ -5,6 +5,8 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.base.TemporaryFile;
 import dev.weft.store.FileRef;
 import dev.weft.training.encoding.Cells;
+import dev.weft.training.encoding.LabelEncoder;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
@@ -32,9 +34,7 @@ import java.util.stream.Stream;
  * of all nodes are a uniform sample that does not depend on where or in what order the rows were read. Copies are
  * numbered, and so have ranks of their own. The values wait in a temporary file.
  */
-final class HoldoutCollector implements KeptCollector {
-    /** Keeps the ranks unrelated to the split and to the order of the examples, which come from the same hashes. */
-    private static final long SALT = 0x7261_6E6BL;
+final class HoldoutCollector implements KeptCollector, HeldOutUse {
     /** A file is scored in one call, on one thread. */
     private static final int FILE_ROWS_MAX = 512;
 
@@ -88,6 +88,7 @@ final class HoldoutCollector implements KeptCollector {
     }
 
     private final SourceScan.Lowest task;
+    private final Optional<PredictionTarget> target;
     private final Podium all;
     private final List<Podium> byStratum;
     private final long[] seen;
@@ -98,8 +99,10 @@ final class HoldoutCollector implements KeptCollector {
 
     private final TemporaryFile values;
 
-    HoldoutCollector(SourceScan.Lowest task, Path temporary) {
+    /** @param target of the encoding, for a {@link SourceScan.Hold} */
+    HoldoutCollector(SourceScan.Lowest task, Optional<PredictionTarget> target, Path temporary) {
         this.task = task;
+        this.target = target;
         all = new Podium(task.rows());
         byStratum = Stream.generate(() -> new Podium(task.rowsOfEachStratum()))
                 .limit(task.strata())
@@ -110,14 +113,13 @@ final class HoldoutCollector implements KeptCollector {
     }
 
     @Override
-    public ScanLane open(List<SourceColumn> columns) {
-        return switch (task) {
-            case SourceScan.Hold hold -> open(hold, columns);
-            case SourceScan.Sample sample -> open(sample, columns);
-        };
+    public Optional<HeldOutUse> heldOut() {
+        return Optional.of(this);
     }
 
-    private ScanLane open(SourceScan.Sample sample, List<SourceColumn> columns) {
+    @Override
+    public ScanLane open(List<SourceColumn> columns) {
+        var sample = (SourceScan.Sample) task;
         return page -> {
             boolean[] wanted = new boolean[page.size()];
             sample.wanted().forEach((name, values) -> {
@@ -126,7 +128,8 @@ final class HoldoutCollector implements KeptCollector {
             });
             long[] contents = RowHashes.ofEach(page);
             for (int row = 0; row < page.size(); row++) {
-                long rank = (RowHashes.combine(SALT, contents[row]) >>> 1) + (wanted[row] ? Long.MIN_VALUE : 0);
+                long rank = (RowHashes.combine(SourceScan.Hold.SALT, contents[row]) >>> 1)
+                        + (wanted[row] ? Long.MIN_VALUE : 0);
                 if (all.wants(rank)) {
                     keep(rank, 0, StoredRows.write(columns, page, row), 1);
                 }
@@ -144,39 +147,36 @@ final class HoldoutCollector implements KeptCollector {
         });
     }
 
-    private ScanLane open(SourceScan.Hold hold, List<SourceColumn> columns) {
-        ExampleReader examples = new ExampleReader(hold.encoding(), columns);
-        long salt = RowHashes.combine(SALT, hold.seed());
-        return page -> {
-            long[] ranks = RowHashes.ofEach(page);
-            int[] heldOut = IntStream.range(0, page.size())
-                    .filter(row -> examples.isHeldOut(page, row))
+    @Override
+    public HeldOutUse.Lane openHeldOut(List<SourceColumn> columns) {
+        var hold = (SourceScan.Hold) task;
+        Optional<LabelEncoder> labels =
+                target.filter(_ -> hold.strata() > 1).map(classes -> new LabelEncoder(classes, columns));
+        return (page, rows, names) -> {
+            long[] ranks = Arrays.stream(names).map(hold::rankOf).toArray();
+            int[] strata = Arrays.stream(rows)
+                    .map(row -> labels.isEmpty() ? 0 : (int) labels.get().encode(page, row))
                     .toArray();
-            int[] strata = new int[page.size()];
-            for (int row : heldOut) {
-                ranks[row] = RowHashes.combine(salt, page.ofThisCopy(ranks[row], row));
-                strata[row] = hold.strata() == 1 ? 0 : (int) examples.label(page, row);
-            }
-            for (int row : notPassedOver(hold, heldOut, ranks, strata)) {
-                if (isWanted(ranks[row], strata[row])) {
-                    keep(ranks[row], strata[row], StoredRows.write(columns, page, row), 1);
+            for (int at : notPassedOver(hold, ranks, strata)) {
+                if (isWanted(ranks[at], strata[at])) {
+                    keep(ranks[at], strata[at], StoredRows.write(columns, page, rows[at]), 1);
                 }
             }
         };
     }
 
-    /** Counts some rows, and returns those that the guess at the source leaves a chance. */
-    private synchronized int[] notPassedOver(SourceScan.Hold hold, int[] rows, long[] ranks, int[] strata) {
-        Arrays.stream(rows).forEach(row -> seen[strata[row]]++);
-        seenOfAll += rows.length;
+    /** Counts some rows, and returns the places of those that the guess at the source leaves a chance. */
+    private synchronized int[] notPassedOver(SourceScan.Hold hold, long[] ranks, int[] strata) {
+        Arrays.stream(strata).forEach(stratum -> seen[stratum]++);
+        seenOfAll += ranks.length;
         long[] bounds = new long[seen.length];
         Arrays.setAll(bounds, stratum -> hold.rankMax(stratum, seen[stratum], seenOfAll));
         IntStream.Builder left = IntStream.builder();
-        for (int row : rows) {
-            if (ranks[row] <= bounds[strata[row]]) {
-                left.add(row);
+        for (int at = 0; at < ranks.length; at++) {
+            if (ranks[at] <= bounds[strata[at]]) {
+                left.add(at);
             } else {
-                complete[strata[row]] = Math.min(complete[strata[row]], ranks[row] - 1);
+                complete[strata[at]] = Math.min(complete[strata[at]], ranks[at] - 1);
             }
         }
         return left.build().toArray();

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * Says on which side of a holdout a row is. No row may ever change sides. A stored model without exact hashes was split by
+ * Finds what decides a row's side of a holdout by share. No row may ever change sides. A stored model without exact hashes was split by
  * rounded values, and with all copies of a row on one side, so it is refused as soon as that could make a difference.
  */
 final class HoldoutSides {
@@ -46,30 +46,33 @@ final class HoldoutSides {
     }
 
     /** A row with an id goes by that alone, so that it stays on its side when it is updated. */
-    boolean holdsOut(RowPage page, int row) {
+    Lot.Side sideOf(RowPage page, int row) {
         if (idColumn >= 0 && !page.column(idColumn).isNull(row)) {
-            return holdout.takes(page.sideHash(idColumn, row));
+            return holdout.takes(page.sideHash(idColumn, row)) ? Lot.Side.HELD_OUT : Lot.Side.TRAINED;
         }
         if (rounded.isPresent()) {
             throw refusalOf(rounded.get());
         }
-        long content = 0;
+        return Lot.Side.BY_COPY;
+    }
+
+    /** @param content the hash of all of the row's values, in today's types */
+    long sideHash(RowPage page, int row, long content) {
+        if (holdout.columns().isEmpty() && page.retyped().isEmpty()) {
+            return content;
+        }
+        long hash = 0;
         for (int column : hashed) {
-            content = RowHashes.combine(content, page.sideHash(column, row));
+            hash = RowHashes.combine(hash, page.sideHash(column, row));
         }
-        boolean heldOut =
-                holdout.takes(page.copyOf(row) < holdout.together() ? content : page.ofThisCopy(content, row));
-        if (!exactHashes && heldOut != holdout.takes(content)) {
-            throw refusal("with all copies of a row on one side");
-        }
-        return heldOut;
+        return hash;
     }
 
     private static FeedException refusalOf(SourceColumn column) {
         return refusal("by rounded values of column '%s'".formatted(column.name()));
     }
 
-    private static FeedException refusal(String how) {
+    static FeedException refusal(String how) {
         return new FeedException(
                 "An older release split this model's holdout %s, so training on would move rows between the sides. Its versions still score. To train, fit the model again: run what SHOW CREATE MODEL prints, under a new name"
                         .formatted(how));

@@ -10,6 +10,11 @@ interface KeptCollector extends ScanCollector {
 
     default void load(DataInput in) throws IOException {}
 
+    /** How many held-out rows it has seen, which tells a scan's next piece how few it need keep. */
+    default long heldOutRows() {
+        return 0;
+    }
+
     static void write(byte[] bytes, DataOutput out) throws IOException {
         out.writeInt(bytes.length);
         out.write(bytes);

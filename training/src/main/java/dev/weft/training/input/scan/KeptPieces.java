@@ -40,7 +40,7 @@ public final class KeptPieces {
 
     private static final CopyPlacement SMALL_FILES = CopyPlacement.upTo(3);
 
-    /** @param rows how many the units had */
+    /** @param rows how many of the units' rows were held out */
     public record Made(List<FileRef> files, long rows) {}
 
     public interface Maker {

@@ -5,6 +5,7 @@ import dev.weft.training.encoding.Cross;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.order.Strata;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,8 +32,8 @@ public record KeyCounts(byte[][] counters) {
     /** A reader can count this many keys of a source that is a single segment. */
     private static final int KEYS_OF_A_SEGMENT_MAX = 1 << 17;
 
-    /** How many counters each input gets. Like the shuffle, that is the same for nearly equal sources. */
-    public static List<Integer> sizesFor(Encoding encoding, Shuffle shuffle) {
+    /** How many counters each input gets. Like the shuffle, that is the same for nearly equal sources. With several strata, no segment shows how common a key is. */
+    public static List<Integer> sizesFor(Encoding encoding, Shuffle shuffle, Strata strata) {
         double growth = shuffle.singleSegment() ? 1 : Math.max(1, (double) shuffle.rowsMax(encoding) / encoding.rows());
         ExampleFormat format = ExampleFormat.of(encoding);
         List<Integer> sizes = new ArrayList<>();
@@ -41,7 +42,7 @@ public record KeyCounts(byte[][] counters) {
                         encoding.crosses().stream().mapToLong(Cross::distinct))
                 .forEach(keys -> {
                     boolean counted = format.rareRows(sizes.size()) > 0
-                            && (!shuffle.singleSegment() || keys > KEYS_OF_A_SEGMENT_MAX);
+                            && (!shuffle.singleSegment() || strata.size() > 1 || keys > KEYS_OF_A_SEGMENT_MAX);
                     sizes.add(
                             counted
                                     ? Integer.highestOneBit(Math.clamp(
@@ -85,7 +86,7 @@ public record KeyCounts(byte[][] counters) {
     }
 
     public void add(KeyCounts other) {
-        for (int input = 0; input < counters.length; input++) {
+        for (int input = 0; input < other.counters.length; input++) {
             for (int at = 0; at < counters[input].length; at++) {
                 raise(counters[input], at, Byte.toUnsignedInt(other.counters[input][at]));
             }

@@ -28,6 +28,16 @@ record LowestRanks(long[] all, long[][] byStratum, long[] seen, long[] complete)
                         .toArray());
     }
 
+    /** These ranks once copies have been counted. Those beyond a sample's bounds were not numbered. */
+    LowestRanks counted(SourceScan.Hold hold, long[] rows) {
+        return new LowestRanks(
+                all,
+                byStratum,
+                rows,
+                strata().mapToLong(at -> Math.min(complete[at], hold.rankMax(at)))
+                        .toArray());
+    }
+
     private IntStream strata() {
         return IntStream.range(0, seen.length);
     }

@@ -2,7 +2,6 @@ package dev.weft.training.input.scan;
 
 import dev.weft.training.encoding.Encoding;
 import java.util.Arrays;
-import java.util.function.LongToIntFunction;
 
 /**
  * Collects one thread's records on their way to a {@link SpoolPieceWriter}, and makes one of those that are alike. A source of few
@@ -16,11 +15,11 @@ final class RecordCombiner {
     private static final int PROBES_MAX = 16;
 
     private final SpoolPieceWriter piece;
-    private final LongToIntFunction slotOfContent;
 
     /** An open hash table of the records' numbers plus one. */
     private final int[] table;
 
+    private final int[] slots;
     private final long[] contents;
     private final int[] copies;
     private final int[] payloadStarts;
@@ -29,9 +28,9 @@ final class RecordCombiner {
     private int size;
 
     /** @param capacity how many different records are held before they are handed on */
-    RecordCombiner(SpoolPieceWriter piece, LongToIntFunction slotOfContent, int capacity) {
+    RecordCombiner(SpoolPieceWriter piece, int capacity) {
         this.piece = piece;
-        this.slotOfContent = slotOfContent;
+        slots = new int[capacity];
         table = new int[Integer.highestOneBit(capacity) * 4];
         contents = new long[capacity];
         copies = new int[capacity];
@@ -43,7 +42,8 @@ final class RecordCombiner {
         return Math.clamp(PAYLOAD_BYTES_MAX / encoding.typicalExampleBytes(), 1, RECORDS_MAX);
     }
 
-    void add(long content, int count, ByteSink payload) {
+    /** Equal records must be for the same slot. */
+    void add(int slot, long content, int count, ByteSink payload) {
         int cell = (int) (content >>> Integer.SIZE);
         for (int probe = 0; probe < PROBES_MAX; probe++, cell++) {
             int record = table[cell & (table.length - 1)] - 1;
@@ -59,6 +59,7 @@ final class RecordCombiner {
             }
         }
         payloads.put(payload, 0, payload.size());
+        slots[size] = slot;
         contents[size] = content;
         copies[size] = count;
         payloadStarts[++size] = payloads.size();
@@ -70,7 +71,7 @@ final class RecordCombiner {
     void flush() {
         for (int record = 0; record < size; record++) {
             batch.add(
-                    slotOfContent.applyAsInt(contents[record]),
+                    slots[record],
                     contents[record],
                     copies[record],
                     payloads,

@@ -41,6 +41,7 @@ public final class ScanResult implements AutoCloseable {
     private final ClusterNode node;
     private final String scan;
     private final Map<String, Long> rowsByNode;
+    private boolean closed;
 
     private ScanResult(ClusterNode node, String scan, Map<String, Long> rowsByNode) {
         this.node = node;
@@ -69,9 +70,18 @@ public final class ScanResult implements AutoCloseable {
 
     /** Hands over each node's id and report, one at a time and in any order. */
     public <T> void forEachReport(Class<T> type, BiConsumer<String, T> consumer) {
+        forEachReport(false, type, consumer);
+    }
+
+    /** Does the same for what the nodes have made of the held-out rows. */
+    public <T> void forEachHeldOutReport(Class<T> type, Consumer<T> consumer) {
+        forEachReport(true, type, (_, report) -> consumer.accept(report));
+    }
+
+    private <T> void forEachReport(boolean ofHeldOut, Class<T> type, BiConsumer<String, T> consumer) {
         Object oneAtATime = new Object();
         onEach(rowsByNode.keySet(), member -> {
-            var request = new SourceScanner.ReportRequest(scan, rowsByNode.get(member.id()));
+            var request = new SourceScanner.ReportRequest(scan, rowsByNode.get(member.id()), ofHeldOut);
             byte[] json = fetch(member, SourceScanner.REPORT, request);
             synchronized (oneAtATime) {
                 consumer.accept(member.id(), Json.read(json, type));
@@ -95,27 +105,43 @@ public final class ScanResult implements AutoCloseable {
         return json;
     }
 
-    /** Adds up reports that are so many numbers each. */
-    public long[] sumOfReports(int length) {
-        long[] sums = new long[length];
-        forEachReport(long[].class, (_, more) -> Arrays.setAll(sums, at -> sums[at] + more[at]));
-        return sums;
+    /**
+     * What all nodes have on one shelf.
+     *
+     * @param bySlot in bytes. It has no slots if there are none
+     * @param holders the nodes that have any
+     */
+    @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+    record Shelved(long[] bySlot, List<String> holders) {}
+
+    Shelved shelved(Shelves.Shelf shelf) {
+        Map<String, long[]> byNode = new ConcurrentHashMap<>();
+        var request = new SourceScanner.ShelfRequest(scan, shelf);
+        onEach(
+                rowsByNode.keySet(),
+                member -> byNode.put(
+                        member.id(), node.rpc().call(member, SourceScanner.SHELVED, request, REPORT_TIMEOUT)));
+        byNode.values().removeIf(bytes -> Arrays.stream(bytes).sum() == 0);
+        long[] sums = new long
+                [byNode.values().stream().findAny().map(bytes -> bytes.length).orElse(0)];
+        byNode.values().forEach(bytes -> DrawCounts.addUp(sums, bytes));
+        return new Shelved(sums, List.copyOf(byNode.keySet()));
     }
 
     /** Has each node put all that it holds in the store. */
     KeptPieces.Made save(Lease lease) {
-        List<FileRef> files = new CopyOnWriteArrayList<>();
+        List<SourceScanner.Saved> saved = new CopyOnWriteArrayList<>();
         onEach(
                 rowsByNode.keySet(),
-                member -> files.add(node.rpc()
+                member -> saved.add(node.rpc()
                         .call(
                                 member,
                                 SourceScanner.SAVE,
                                 new SourceScanner.SaveRequest(scan, rowsByNode.get(member.id()), lease),
                                 SEAL_TIMEOUT)));
         return new KeptPieces.Made(
-                List.copyOf(files),
-                rowsByNode.values().stream().mapToLong(Long::longValue).sum());
+                saved.stream().map(SourceScanner.Saved::file).toList(),
+                saved.stream().mapToLong(SourceScanner.Saved::heldOut).sum());
     }
 
     /** Has the nodes take up what others have saved, and returns the files that they could not read. */
@@ -149,11 +175,7 @@ public final class ScanResult implements AutoCloseable {
                 .toList();
     }
 
-    /** Tells some nodes of a draw to put their rows in the store as they are. */
-    public List<SealedPiece> seal(Collection<String> nodes, Lease lease) {
-        return seal(Shelves.Shelf.ROWS, nodes, lease);
-    }
-
+    /** Tells some nodes to put a shelf in the store as it is. */
     List<SealedPiece> seal(Shelves.Shelf shelf, Collection<String> nodes, Lease lease) {
         List<SealedPiece> pieces = new CopyOnWriteArrayList<>();
         var request = new SourceScanner.SealRequest(scan, shelf, lease);
@@ -164,7 +186,7 @@ public final class ScanResult implements AutoCloseable {
     /** Asks the nodes a few at a time, and each only for the ranks that can still be among the lowest, so little travels however many there are. */
     LowestRanks lowestRanks(SourceScan.Lowest task) {
         // A report also shows that its node has neither lost rows nor seen any twice.
-        forEachReport(Boolean.class, (_, _) -> {});
+        forEachHeldOutReport(Boolean.class, _ -> {});
         LowestRanks lowest = LowestRanks.none(task);
         for (List<String> nodes : Iterables.partition(rowsByNode.keySet(), NODES_ASKED_AT_ONCE)) {
             List<LowestRanks> ranks = new CopyOnWriteArrayList<>();
@@ -247,6 +269,10 @@ public final class ScanResult implements AutoCloseable {
 
     @Override
     public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
         drop(
                 node,
                 scan,

@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -11,15 +10,13 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
-import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
-import dev.weft.store.UnreadableFileException;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FrozenQuery;
 import io.airlift.log.Logger;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +34,6 @@ import java.util.function.Supplier;
  */
 public final class ScanRunner {
     private static final Logger LOG = Logger.get(ScanRunner.class);
-    private static final int SOURCES_KEPT = 64;
 
     /** The least that a scan takes, on one core, for a table that has grown since its model was fitted. */
     private static final double SECONDS_OF_A_VALUE = 20e-9;
@@ -46,11 +42,7 @@ public final class ScanRunner {
 
     /** What all of a gateway's scans share. */
     private record Shared(
-            ClusterNode node,
-            Store store,
-            SourceEngine engine,
-            Cache<String, RepeatedHashes> counted,
-            LoadingCache<String, ReentrantLock> locks) {}
+            ClusterNode node, Store store, SourceEngine engine, LoadingCache<String, ReentrantLock> locks) {}
 
     private final Shared shared;
     private final Drawings drawings;
@@ -62,7 +54,6 @@ public final class ScanRunner {
                         node,
                         store,
                         engine,
-                        CacheBuilder.newBuilder().maximumSize(SOURCES_KEPT).build(),
                         CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(_ -> new ReentrantLock()))),
                 Drawings.NONE,
                 "");
@@ -77,6 +68,26 @@ public final class ScanRunner {
     /** A runner whose pieces stay under names that begin with the folder, until the caller drops them. Its tasks need a {@link KeptCollector}. */
     public ScanRunner keepingIn(Drawings kept, String under) {
         return new ScanRunner(shared, kept, under);
+    }
+
+    ClusterNode node() {
+        return shared.node;
+    }
+
+    Store store() {
+        return shared.store;
+    }
+
+    SourceEngine engine() {
+        return shared.engine;
+    }
+
+    /** The columns of a source that an encoding reads, in its order. */
+    public List<SourceColumn> columnsOf(FrozenQuery source, Encoding encoding) {
+        List<SourceColumn> all = shared.engine.columns(source);
+        return encoding.columns().stream()
+                .map(name -> all.get(SourceColumn.positionOf(name, all)))
+                .toList();
     }
 
     /** The tasks of which pieces are kept. */
@@ -118,15 +129,7 @@ public final class ScanRunner {
                     plan.units(), found.get().unitsDone());
             return inPieces(source, task, plan, found.get());
         }
-        int wanted = piecesWanted(source, task);
-        RepeatedHashes repeated = task.numbering()
-                .map(numbering -> repeatedHashes(source, numbering, wanted > 1))
-                .orElseGet(RepeatedHashes::none);
-        var plan = new ScanPlan(
-                task,
-                shared.engine.cut(source, task, wanted),
-                repeated.all(),
-                repeated.parts(shared.engine.heldBytesMax()));
+        var plan = new ScanPlan(task, shared.engine.cut(source, task, piecesWanted(source, task)));
         return drawings.sourceCoreSeconds().isPresent() && plan.cut().parts() > 1
                 ? inPieces(source, task, plan, new KeptPieces(shared.store, drawings, name, Json.toBytes(plan)))
                 : read(source, task, plan.queriesOf(0, plan.units()));
@@ -202,44 +205,5 @@ public final class ScanRunner {
             dealt.computeIfAbsent(node, _ -> new ArrayList<>()).add(file);
         }
         return dealt;
-    }
-
-    /** Finds the rows that need numbers. Every other row is its own first copy, and is handed over where it is read. */
-    private RepeatedHashes repeatedHashes(FrozenQuery source, CopyNumbering numbering, boolean worthKeeping) {
-        String name = "repeats/" + Drawings.nameOf(source, numbering);
-        return alone(name, () -> {
-            RepeatedHashes repeated = Optional.ofNullable(shared.counted.getIfPresent(name))
-                    .or(() -> kept(name))
-                    .orElseGet(() -> count(source, numbering, name, worthKeeping));
-            shared.counted.put(name, repeated);
-            return repeated;
-        });
-    }
-
-    private Optional<RepeatedHashes> kept(String name) {
-        try {
-            return Optional.ofNullable(drawings.all().get(name))
-                    .map(file -> Json.read(shared.store.readAll(file), RepeatedHashes.class));
-        } catch (UnreadableFileException _) {
-            return Optional.empty();
-        }
-    }
-
-    private RepeatedHashes count(FrozenQuery source, CopyNumbering numbering, String name, boolean worthKeeping) {
-        var task = new SourceScan.Repeats(
-                numbering, Bucketing.bucketsOfHashes((long) numbering.expectedRows(shared.engine.storedRows(source))));
-        RepeatedHashes repeated;
-        try (ScanResult scan = keepingIn(drawings, name + "/").run(source, task)) {
-            repeated = new Dealing(shared.node, scan).findRepeats(scan.sumOfReports(task.buckets()));
-        }
-        if (worthKeeping || !drawings.under(name).isEmpty()) {
-            try (OpenLease open = shared.store.openScratchLease("The repeated rows of a source")) {
-                FileRef file = shared.store
-                        .write(open.lease(), CopyPlacement.upTo(3), ByteBuffer.wrap(Json.toBytes(repeated)))
-                        .ref();
-                drawings.keep(name, file, open.lease(), name + "/");
-            }
-        }
-        return repeated;
     }
 }

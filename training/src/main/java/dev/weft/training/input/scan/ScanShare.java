@@ -18,6 +18,7 @@ final class ScanShare implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 20;
 
     final String gateway;
+    final SourceScan.Task task;
     final ScanCollector collector;
     final Shelves shelves;
 
@@ -26,8 +27,9 @@ final class ScanShare implements AutoCloseable {
 
     volatile long usedAtNanos = System.nanoTime();
 
-    ScanShare(String gateway, ScanCollector collector, Shelves shelves) {
-        this.gateway = gateway;
+    ScanShare(SourceScan scan, ScanCollector collector, Shelves shelves) {
+        gateway = scan.gateway();
+        task = scan.task();
         this.collector = collector;
         this.shelves = shelves;
     }

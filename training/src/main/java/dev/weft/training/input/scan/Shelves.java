@@ -10,10 +10,13 @@ import java.util.UUID;
 /** The records that a node keeps for one scan, in temporary files. */
 final class Shelves implements AutoCloseable {
     enum Shelf {
-        /** The hash of every row, without a payload, by bucket. */
+        /** The hash and the {@link Lot} of every row whose copies must be counted, by bucket. */
         HASHES,
         /** The rows that the scan has kept. All copies of one are in the same slot. */
         ROWS,
+        /** All copies of the repeated rows that may be held out, as {@link StoredRows}. */
+        HELD_OUT,
+
         /** For each bucket of hashes that this node has tallied, the filter of its {@link StrayRows}. */
         STRAYS,
         /** The copies that this node has dealt to the window, by segment. */

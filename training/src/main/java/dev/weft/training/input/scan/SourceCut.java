@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * How a source is divided, so that each of its rows is in one part: into slices, or else by the files of some tables.
  *
- * @param slices a query for each. All copies of a row are in the same
+ * @param slices a query for each
  * @param tables the rows that the source makes of different files of these add up to the whole
  * @param shares into how many parts their files are divided
  */

@@ -35,9 +35,6 @@ public interface SourceEngine {
     /** Divides a source as far as its joins need to fit in memory, and into about so many parts if that reads little more. */
     SourceCut cut(FrozenQuery source, SourceScan.Task task, int partsWanted);
 
-    /** How much a query may hold on all nodes together. */
-    double heldBytesMax();
-
     /**
      * Runs the query for a part of the source, and hands every row to the {@link SourceScanner} of some node.
      *

@@ -3,18 +3,23 @@ package dev.weft.training.input.scan;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.primitives.Longs;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
-import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.input.order.Portions;
+import dev.weft.training.input.order.Strata;
 import dev.weft.training.input.order.Window;
+import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.scoring.Scorers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What every node of a scan is told.
@@ -26,15 +31,10 @@ public record SourceScan(String id, String gateway, Task task) {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
     @JsonSubTypes({
         @Type(Survey.class),
-        @Type(Count.class),
-        @Type(SourceScan.Repeats.class),
         @Type(Draw.class),
         @Type(Gather.class),
-        @Type(Validate.class),
-        @Type(SourceScan.Compare.class),
         @Type(SourceScan.Census.class),
-        @Type(SourceScan.Sample.class),
-        @Type(SourceScan.Hold.class)
+        @Type(SourceScan.Sample.class)
     })
     public sealed interface Task {
         /** The names of the columns to read, in the order in which the rows must have them. */
@@ -45,14 +45,9 @@ public record SourceScan(String id, String gateway, Task task) {
             return false;
         }
 
-        /** Is present if the task must tell the copies of a row from each other. */
-        default Optional<CopyNumbering> numbering() {
-            return Optional.empty();
-        }
-
         /** Is present if the task tells the sides of a holdout apart. */
         default Optional<Holdout> holdout() {
-            return numbering().flatMap(CopyNumbering::holdout);
+            return Optional.empty();
         }
 
         /** All that must be the same for the pieces of two scans to fit together. */
@@ -60,8 +55,8 @@ public record SourceScan(String id, String gateway, Task task) {
             return this;
         }
 
-        /** The task for a scan's next piece, once so many rows have been read. */
-        default Task after(long rowsRead) {
+        /** The task for a scan's next piece, once so many held-out rows have been seen. */
+        default Task after(long heldOut) {
             return this;
         }
     }
@@ -71,42 +66,6 @@ public record SourceScan(String id, String gateway, Task task) {
         @Override
         public List<String> columns() {
             return roles.columns().stream().map(SourceColumn::name).toList();
-        }
-    }
-
-    /** Counts the rows that can be trained on. */
-    public record Count(Encoding encoding) implements Task {
-        @Override
-        public Optional<CopyNumbering> numbering() {
-            return CopyNumbering.forSides(encoding);
-        }
-
-        @Override
-        public boolean encodesFewRows() {
-            return true;
-        }
-
-        @Override
-        public List<String> columns() {
-            return encoding.columns();
-        }
-    }
-
-    /** Keeps the hashes of the rows whose numbers matter, in so many buckets, to find the {@link RepeatedHashes}. */
-    public record Repeats(CopyNumbering of, int buckets) implements Task {
-        @Override
-        public Optional<Holdout> holdout() {
-            return of.holdout();
-        }
-
-        @Override
-        public boolean encodesFewRows() {
-            return true;
-        }
-
-        @Override
-        public List<String> columns() {
-            return of.columns();
         }
     }
 
@@ -123,67 +82,123 @@ public record SourceScan(String id, String gateway, Task task) {
         }
     }
 
+    /** Which rows of a query are held out, unless a share decides that. */
+    public enum Split {
+        NONE,
+        ALL,
+
+        /** Those that have 1 in the column {@link ModelDefinition#HELD_OUT}, which is no part of the row. */
+        BY_COLUMN
+    }
+
     /**
-     * Spools the rows whose home is in a window.
+     * The first scan of a {@link Pass}. It takes every row for a first copy, counts it, and spools it or hands it on as held out.
      *
-     * @param hashBuckets among how many buckets the hashes of all rows are kept, or 0 if they are not needed
-     * @param rowsMax a node that sees more examples than this only counts the rest: the scan rested on a wrong estimate
+     * @param hashBuckets among how many buckets the hashes of the rows are kept, or 0 if they are not needed
      * @param counting whether it also counts the rows and values that do not fit the encoding
-     * @param keyCounters the sizes of its {@link KeyCounts}, or none if it counts no keys
      */
     public record Draw(
             Encoding encoding,
-            Payload payload,
-            Window window,
-            Portions portions,
+            Split split,
+            Examples examples,
+            Optional<OfHeldOut> heldOut,
             int hashBuckets,
-            long rowsMax,
-            boolean counting,
-            List<Integer> keyCounters)
+            boolean counting)
             implements Task {
         /** A draw counts as few rows up to one in this many. With a larger share, nearly every page has one of them. */
         private static final int FEW_IS_ONE_IN = 8;
 
+        Draw with(OfHeldOut other) {
+            return new Draw(encoding, split, examples, Optional.of(other), hashBuckets, counting);
+        }
+
         @Override
-        public Optional<CopyNumbering> numbering() {
-            return CopyNumbering.forSides(encoding);
+        public Optional<Holdout> holdout() {
+            return Holdout.of(encoding);
+        }
+
+        @Override
+        public Task after(long seen) {
+            return heldOut.orElse(null) instanceof Hold hold ? with(hold.amongAtLeast(seen)) : this;
         }
 
         @Override
         public boolean encodesFewRows() {
-            return payload == Payload.ID || window.share() * FEW_IS_ONE_IN <= 1;
+            return (examples.payload == Payload.ID || examples.share * FEW_IS_ONE_IN <= 1)
+                    && heldOut.stream().allMatch(Hold.class::isInstance);
         }
 
         @Override
         public List<String> columns() {
-            return encoding.columns();
+            return split == Split.BY_COLUMN
+                    ? Stream.concat(encoding.columns().stream(), Stream.of(ModelDefinition.HELD_OUT))
+                            .toList()
+                    : encoding.columns();
         }
     }
 
     /**
-     * Keeps the rows of a draw again, together with its strays, in so many buckets. If those are too many for the nodes' disks, it
-     * takes several rounds, each of which covers some of the draw's buckets of hashes.
+     * The training rows that a draw spools.
+     *
+     * @param windows one for each stratum, or none if the rows are only counted
+     * @param share of all rows that they are expected to hold
+     * @param examplesMax a node that sees more than this only counts the rest: the scan rested on a wrong estimate
+     * @param keyCounters the sizes of its {@link KeyCounts}, or none if it counts no keys
      */
-    public record Gather(Draw draw, List<StrayRows.Stored> strays, int round, int rounds, int buckets) implements Task {
-        public Gather {
-            strays = strays.stream()
-                    .filter(filter -> filter.bucket() % rounds == round)
-                    .toList();
+    public record Examples(
+            Payload payload,
+            Strata strata,
+            List<Window> windows,
+            double share,
+            Portions portions,
+            long examplesMax,
+            List<Integer> keyCounters) {
+        public static final Examples NONE =
+                new Examples(Payload.EXAMPLE, Strata.ONE, List.of(), 0, Portions.WHOLE_ROWS, 0, List.of());
+
+        /** A spool has the segments of one stratum after those of another. */
+        public int firstSlotOf(int stratum) {
+            int slots = 0;
+            for (int before = 0; before < stratum; before++) {
+                slots += windows.get(before).size();
+            }
+            return slots;
         }
 
+        public int slots() {
+            return firstSlotOf(windows.size());
+        }
+    }
+
+    /**
+     * The second scan of a pass, which keeps all copies of the rows that it needs, in so many buckets. If those are too many for the nodes' disks,
+     * it takes several rounds, each of which covers the examples in some of the draw's buckets of hashes.
+     *
+     * @param examples whether it keeps the draw's examples again, together with their strays
+     * @param heldOut is present if it does the draw's work on held-out rows again
+     */
+    public record Gather(
+            Draw draw,
+            List<StrayRows.Stored> strays,
+            boolean examples,
+            Optional<OfHeldOut> heldOut,
+            int round,
+            int rounds,
+            int buckets)
+            implements Task {
         /** Any filters of the same strays will do, since their mistakes change nothing. */
         @Override
         public Object identity() {
-            return List.of(draw, round, rounds, buckets);
+            return List.of(draw, examples, heldOut, round, rounds, buckets);
         }
 
         boolean covers(int hashBucket) {
-            return hashBucket % rounds == round;
+            return examples && hashBucket % rounds == round;
         }
 
         @Override
-        public Optional<CopyNumbering> numbering() {
-            return draw.numbering();
+        public Optional<Holdout> holdout() {
+            return draw.holdout();
         }
 
         @Override
@@ -197,8 +212,13 @@ public record SourceScan(String id, String gateway, Task task) {
         }
     }
 
+    /** What a pass does with the held-out rows. */
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+    @JsonSubTypes({@Type(SourceScan.Hold.class), @Type(Validate.class), @Type(SourceScan.Compare.class)})
+    public sealed interface OfHeldOut {}
+
     /** Keeps the rows of lowest rank. */
-    public sealed interface Lowest extends Task {
+    public sealed interface Lowest {
         int rows();
 
         default int strata() {
@@ -216,7 +236,7 @@ public record SourceScan(String id, String gateway, Task task) {
      *
      * @param wanted by column, the categories and terms whose rows come before all others
      */
-    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows) implements Lowest {
+    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows) implements Lowest, Task {
 
         @Override
         public boolean encodesFewRows() {
@@ -228,41 +248,46 @@ public record SourceScan(String id, String gateway, Task task) {
      * Keeps a sample of at most so many held-out rows, in which each class has its part. Each node must keep all the rows that may turn out
      * to be among the lowest, and read their vectors. Few need be, if it is known how many there are.
      *
+     * @param strata how many classes there are, or 1
      * @param expectedRows how many are held out
      * @param ofClasses how many of those each class has. There are none until a scan has counted them
      * @param surplus a scan looks among this many times the rows that it wants
      */
-    public record Hold(
-            Encoding encoding, long seed, int rows, double expectedRows, List<Long> ofClasses, double surplus)
-            implements Lowest {
+    public record Hold(int strata, long seed, int rows, double expectedRows, List<Long> ofClasses, double surplus)
+            implements Lowest, OfHeldOut {
         /** So many more are looked at, since a few rows can be far from where they are expected. */
         private static final int SPARE_ROWS = 10;
 
-        public Hold(Encoding encoding, long seed, int rows, double expectedRows) {
-            this(encoding, seed, rows, expectedRows, List.of(), 2);
-        }
+        /** Keeps the ranks unrelated to the split and to the order of the examples, which come from the same hashes. */
+        static final long SALT = 0x7261_6E6BL;
 
-        /** Under a condition all rows that are read are held out, though many may still lack their labels. */
-        @Override
-        public Task after(long rowsRead) {
-            return encoding.holdout().isPresent() || !ofClasses.isEmpty()
-                    ? this
-                    : new Hold(encoding, seed, rows, Math.max(expectedRows, rowsRead / 8.0), ofClasses, surplus);
-        }
-
-        Hold knowing(List<Long> counted) {
+        public static Hold of(Encoding encoding, int rows) {
             return new Hold(
-                    encoding,
-                    seed,
+                    DrawCounts.classesOf(encoding),
+                    encoding.holdout().map(Holdout::seed).orElse(Holdout.COMMON_SEED),
                     rows,
-                    (double) counted.stream().mapToLong(Long::longValue).sum(),
-                    counted,
-                    2 * surplus);
+                    (double) (encoding.rows() - encoding.trainingRows()),
+                    List.of(),
+                    2);
         }
 
-        @Override
-        public int strata() {
-            return encoding.target().orElse(null) instanceof PredictionTarget.Classes classes ? classes.width() : 1;
+        Hold amongAtLeast(long seen) {
+            return new Hold(strata, seed, rows, Math.max(expectedRows, (double) seen), ofClasses, surplus);
+        }
+
+        Hold knowing(long[] counted) {
+            return new Hold(
+                    strata, seed, rows, (double) Arrays.stream(counted).sum(), Longs.asList(counted), 2 * surplus);
+        }
+
+        /** @param name see {@link RowHashes#ofCopy} */
+        long rankOf(long name) {
+            return RowHashes.combine(RowHashes.combine(SALT, seed), name);
+        }
+
+        /** The highest rank that is looked at in a class that has been counted. */
+        long rankMax(int stratum) {
+            return rankMax(stratum, 0, 0);
         }
 
         /** The highest rank that is looked at in a class, of which a node has seen so many rows among so many. */
@@ -274,31 +299,13 @@ public record SourceScan(String id, String gateway, Task task) {
             double forClass = rowsOfEachStratum() == 0 ? 0 : (rowsOfEachStratum() + SPARE_ROWS) / ofClass;
             return (long) ((2 * surplus * Math.max((rows + SPARE_ROWS) / expectedRows, forClass) - 1) * 0x1p63);
         }
-
-        @Override
-        public Optional<CopyNumbering> numbering() {
-            return Optional.of(CopyNumbering.of(encoding));
-        }
-
-        @Override
-        public boolean encodesFewRows() {
-            return true;
-        }
-
-        @Override
-        public List<String> columns() {
-            return encoding.columns();
-        }
     }
 
     /** Scores the held-out rows. */
-    public record Validate(Scorers.Subject subject, List<String> columns, Optional<CopyNumbering> numbering)
-            implements Task {}
+    public record Validate(Scorers.Subject subject) implements OfHeldOut {}
 
     /** Scores the held-out rows with two versions. */
-    public record Compare(
-            Scorers.Subject subject, Scorers.Subject rival, List<String> columns, Optional<CopyNumbering> numbering)
-            implements Task {}
+    public record Compare(Scorers.Subject subject, Scorers.Subject rival) implements OfHeldOut {}
 
     /** What is spooled of a row. */
     public enum Payload {

@@ -15,6 +15,7 @@ import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.scoring.Scorers;
@@ -23,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -36,7 +38,11 @@ public final class SourceScanner {
             new Endpoint<>("holdout.ranks", RanksRequest.class, LowestRanks.class);
     static final Endpoint<HoldRequest, HoldoutCollector.Sealed> SEAL_HELD_OUT =
             new Endpoint<>("holdout.seal", HoldRequest.class, HoldoutCollector.Sealed.class);
-    static final Endpoint<SaveRequest, FileRef> SAVE = new Endpoint<>("feed.save", SaveRequest.class, FileRef.class);
+    static final Endpoint<SaveRequest, Saved> SAVE = new Endpoint<>("feed.save", SaveRequest.class, Saved.class);
+
+    /** Answers with the bytes in each slot of a shelf. */
+    static final Endpoint<ShelfRequest, long[]> SHELVED =
+            new Endpoint<>("feed.shelved", ShelfRequest.class, long[].class);
 
     /** Answers whether the file could be read. */
     static final Endpoint<LoadRequest, Boolean> LOAD = new Endpoint<>("feed.load", LoadRequest.class, Boolean.class);
@@ -62,7 +68,12 @@ public final class SourceScanner {
     private static final CopyPlacement PLACEMENT = CopyPlacement.upTo(2);
 
     /** @param rows how many rows the query handed to this node */
-    record ReportRequest(String scan, long rows) {}
+    record ReportRequest(String scan, long rows, boolean ofHeldOut) {}
+
+    record ShelfRequest(String scan, Shelves.Shelf shelf) {}
+
+    /** @param heldOut see {@link KeptCollector#heldOutRows} */
+    record Saved(FileRef file, long heldOut) {}
 
     record PieceRequest(String scan, int index) {}
 
@@ -108,8 +119,11 @@ public final class SourceScanner {
                                 .piece(request.value().index()))));
         rpc.handle(SEAL, this::seal);
         rpc.handle(SAVE, this::save);
+        rpc.handle(
+                SHELVED,
+                request -> share(request.scan()).shelves.get(request.shelf()).bytesBySlot());
         rpc.handle(LOAD, request -> CopyDealer.onOwnThread(() -> load(request)));
-        new CopyDealer(rpc, scan -> share(scan).shelves).serve(rpc);
+        new CopyDealer(rpc, this::share).serve(rpc);
         rpc.handle(RANKS, request -> heldOut(request.scan()).ranksUpTo(request.bounds()));
         rpc.handle(
                 SEAL_HELD_OUT,
@@ -141,7 +155,7 @@ public final class SourceScanner {
         }
         return shares.asMap().computeIfAbsent(scan.id(), _ -> {
             var shelves = new Shelves(scratch);
-            return new ScanShare(scan.gateway(), collector(scan, shelves), shelves);
+            return new ScanShare(scan, collector(scan, shelves), shelves);
         });
     }
 
@@ -196,25 +210,36 @@ public final class SourceScanner {
     private ScanCollector collector(SourceScan scan, Shelves shelves) {
         return switch (scan.task()) {
             case SourceScan.Survey survey -> new SurveyCollector(survey);
-            case SourceScan.Validate validate -> new ValidateCollector(validate, scorers);
-            case SourceScan.Compare compare -> new CompareCollector(compare, scorers);
             case SourceScan.Census census -> new CensusCollector(census);
-            case SourceScan.Lowest hold -> new HoldoutCollector(hold, scratch.resolve("holdout-" + UUID.randomUUID()));
-            case SourceScan.Repeats repeats -> new RepeatsCollector(repeats, shelves);
-            case SourceScan.Count count -> new CountCollector(count);
-            case SourceScan.Draw draw -> new DrawCollector(draw, shelves);
-            case SourceScan.Gather gather -> new GatherCollector(gather, shelves, store);
+            case SourceScan.Sample sample -> lowest(sample, Optional.empty());
+            case SourceScan.Draw draw ->
+                new DrawCollector(draw, shelves, draw.heldOut().map(task -> use(task, draw)));
+            case SourceScan.Gather gather ->
+                new GatherCollector(gather, shelves, store, gather.heldOut().map(task -> use(task, gather.draw())));
         };
     }
 
-    private byte[] report(ReportRequest request) {
-        return share(request.scan()).checked(request.rows()).collector.report();
+    private HeldOutUse use(SourceScan.OfHeldOut task, SourceScan.Draw draw) {
+        return switch (task) {
+            case SourceScan.Hold hold -> lowest(hold, draw.encoding().target());
+            case SourceScan.Validate validate -> new ValidateCollector(validate, scorers);
+            case SourceScan.Compare compare -> new CompareCollector(compare, scorers);
+        };
     }
 
-    private FileRef save(SaveRequest request) throws IOException {
+    private HoldoutCollector lowest(SourceScan.Lowest task, Optional<PredictionTarget> target) {
+        return new HoldoutCollector(task, target, scratch.resolve("holdout-" + UUID.randomUUID()));
+    }
+
+    private byte[] report(ReportRequest request) {
+        ScanCollector collector = share(request.scan()).checked(request.rows()).collector;
+        return request.ofHeldOut() ? collector.heldOut().orElseThrow().report() : collector.report();
+    }
+
+    private Saved save(SaveRequest request) throws IOException {
         ScanShare share = share(request.scan()).checked(request.rows());
         try (FileWriter file = store.create(request.lease(), PLACEMENT)) {
-            return share.save(file);
+            return new Saved(share.save(file), ((KeptCollector) share.collector).heldOutRows());
         }
     }
 
@@ -237,7 +262,7 @@ public final class SourceScanner {
     }
 
     private HoldoutCollector heldOut(String scan) {
-        return (HoldoutCollector) share(scan).collector;
+        return (HoldoutCollector) share(scan).collector.heldOut().orElseThrow();
     }
 
     private ScanShare share(String scan) {

@@ -2,7 +2,10 @@ package dev.weft.training.input.scan;
 
 import dev.weft.executor.memory.RandomAccessBytes;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /**
  * Records in the format of a {@link SpoolPiece}, one after another. Each is named by its offset.
@@ -21,13 +24,21 @@ public record SpoolRecords(RandomAccessBytes memory, int end) {
 
     private record Header(long content, int length, int copies, long payload) {}
 
-    interface RowVisitor {
-        /**
-         * @param record one of those that have the row
-         * @param copies how many rows they stand for together
-         * @param records how many of them there are
-         */
+    private interface RowVisitor {
         void visit(int record, long copies, int records);
+    }
+
+    /**
+     * One different row.
+     *
+     * @param record one of those that have it
+     * @param copies how many rows they stand for together
+     * @param records how many of them there are
+     */
+    record Row(int record, long copies, int records) {}
+
+    interface HashVisitor {
+        void visit(long content, List<Row> rows);
     }
 
     /** A cursor at the start of a record's payload. */
@@ -40,31 +51,46 @@ public record SpoolRecords(RandomAccessBytes memory, int end) {
         return memory.read(header.payload(), header.length());
     }
 
-    long content(int record) {
+    private long content(int record) {
         return header(record).content();
     }
 
     /**
-     * One entry for each row, in the order of {@link #forEachRow}.
+     * One entry for each row, in the order of {@link #forEachHash}.
      *
      * @param expected how many rows the index says that there are
      */
     public int[] sortedByContent(long expected) {
         long[] keys = keys(expected);
         var rows = new Rows(expected, keys.length);
-        forEachRow(keys, (record, copies, _) -> rows.add(record, copies));
+        forEachRow(keys, true, (record, copies, _) -> rows.add(record, copies));
         return rows.all();
     }
 
     /**
-     * Visits each different row once, in an order that does not show which node spooled what, or when. That is the order of the
+     * Visits each hash once, with its different rows, in an order that does not show which node spooled what, or when. That is the order of the
      * hashes, and then of the payloads, since different rows can share a hash.
+     *
+     * @param singlesToo whether a hash that has just one copy is visited, which is slow where nearly all are so
      */
-    void forEachRow(RowVisitor visitor) {
-        forEachRow(keys(Long.MAX_VALUE), visitor);
+    void forEachHash(boolean singlesToo, HashVisitor visitor) {
+        List<Row> rows = new ArrayList<>();
+        Runnable handOn = () -> {
+            if (!rows.isEmpty()) {
+                visitor.visit(content(rows.getFirst().record), rows);
+                rows.clear();
+            }
+        };
+        forEachRow(keys(Long.MAX_VALUE), singlesToo, (record, copies, records) -> {
+            if (!rows.isEmpty() && content(rows.getFirst().record) != content(record)) {
+                handOn.run();
+            }
+            rows.add(new Row(record, copies, records));
+        });
+        handOn.run();
     }
 
-    private void forEachRow(long[] unsorted, RowVisitor visitor) {
+    private void forEachRow(long[] unsorted, boolean singlesToo, RowVisitor visitor) {
         // Half of the hash and the offset fit in one long, and longs sort fast. Ties are then put right.
         long[] keys = sortByUpperHalf(unsorted);
         for (int from = 0, to; from < keys.length; from = to) {
@@ -72,22 +98,22 @@ public record SpoolRecords(RandomAccessBytes memory, int end) {
             while (to < keys.length && (keys[to] & UPPER_HALF) == (keys[from] & UPPER_HALF)) {
                 to++;
             }
-            if (to == from + 1) {
-                visitor.visit(recordOf(keys[from]), copiesOf(keys[from]), 1);
-            } else {
+            if (to > from + 1) {
                 visitTied(keys, from, to, visitor);
+            } else if (singlesToo || (keys[from] & HAS_COPIES) != 0) {
+                visitor.visit(recordOf(keys[from]), copiesOf(keys[from]), 1);
             }
         }
     }
 
     /** Passes on every record as it is. */
-    void addTo(RecordCombiner combiner) {
+    void addTo(RecordCombiner combiner, LongToIntFunction slotOfContent) {
         var payload = new ByteSink();
         for (int record = 0; record < end; ) {
             Header header = header(record);
             payload.clear();
             payload.put(memory.read(header.payload(), header.length()));
-            combiner.add(header.content(), header.copies(), payload);
+            combiner.add(slotOfContent.applyAsInt(header.content()), header.content(), header.copies(), payload);
             record = (int) header.payload() + header.length();
         }
     }

@@ -13,8 +13,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /**
- * The hashes of one bucket's <em>strays</em>: repeated rows whose home is outside a window, but of which a later copy is dealt
- * to it. It is a Bloom filter. A row that it takes for a stray by mistake costs some room until it is dealt, and changes nothing.
+ * The hashes of one bucket's <em>strays</em>: repeated rows of which a draw has not kept all that it needs, since it took each copy for the first.
+ * A row can be one as an example, and as a held-out row. It is a Bloom filter. A row that it takes for a stray by mistake costs some room until it is dealt, and changes nothing.
  */
 public final class StrayRows {
     /** How each bucket's filter is made. */
@@ -26,13 +26,12 @@ public final class StrayRows {
 
         private static final double ERROR_RATE_MAX = 0.99;
 
-        /** Allows for every row of a window being a stray, in filters that together take no more than so many bytes. */
-        public static Sizing of(long sourceRows, double windowShare, int buckets, long bytesMax) {
-            double rows = Math.max(1, sourceRows * windowShare);
+        /** Allows for a share of the rows being strays, in filters that together take no more than so many bytes. */
+        public static Sizing of(long sourceRows, double share, int buckets, long bytesMax) {
+            double rows = Math.max(1, sourceRows * share);
             double leastRate = Math.exp(-LOG_OF_TWO_SQUARED * bytesMax * Byte.SIZE / rows);
             return new Sizing(
-                    (long) Math.ceil(rows / buckets),
-                    Math.min(ERROR_RATE_MAX, Math.max(SURPLUS * windowShare, leastRate)));
+                    (long) Math.ceil(rows / buckets), Math.min(ERROR_RATE_MAX, Math.max(SURPLUS * share, leastRate)));
         }
     }
 
@@ -60,12 +59,20 @@ public final class StrayRows {
         }
     }
 
-    void add(long content) {
+    void addExample(long content) {
         filter.put(content);
     }
 
-    boolean mayContain(long content) {
+    void addHeldOut(long content) {
+        filter.put(~content);
+    }
+
+    boolean mayHaveExample(long content) {
         return filter.mightContain(content);
+    }
+
+    boolean mayHaveHeldOut(long content) {
+        return filter.mightContain(~content);
     }
 
     double errorRate() {

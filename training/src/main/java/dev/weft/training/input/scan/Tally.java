@@ -1,24 +1,29 @@
 package dev.weft.training.input.scan;
 
 /**
- * What the repeated rows among some hashes change about a {@link SourceScan.Draw}, which took every row to be in its home segment.
+ * What the repeated rows among some hashes change about a {@link SourceScan.Draw}, which took every row for a first copy.
  *
- * @param repeated how many different hashes come more than once
- * @param touching how many of those have a copy in the window
- * @param strays how many of those have their home outside it, so that the draw did not keep them
+ * @param repeated how many different hashes have copies that are not all where the draw took them to be
+ * @param touching how many of those have an example in a window
+ * @param strays how many are {@link StrayRows} as examples, and {@code heldOutStrays} as held-out rows
  * @param strayRecords about how many records a scan would make of the rows that it takes for strays
- * @param moreBefore what must be added to the rows before the window, and {@code moreInside} to those in it
+ * @param correction what must be added to the draw's counts
  */
-public record Tally(long repeated, long touching, long strays, long strayRecords, long moreBefore, long moreInside) {
-    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0);
+public record Tally(
+        long repeated, long touching, long strays, long heldOutStrays, long strayRecords, DrawCounts correction) {
+    static Tally none(SourceScan.Draw draw) {
+        return new Tally(0, 0, 0, 0, 0, DrawCounts.none(draw));
+    }
 
-    public Tally plus(Tally other) {
+    /** This one must not be used afterwards. */
+    Tally plus(Tally other) {
+        correction.add(other.correction);
         return new Tally(
                 repeated + other.repeated,
                 touching + other.touching,
                 strays + other.strays,
+                heldOutStrays + other.heldOutStrays,
                 strayRecords + other.strayRecords,
-                moreBefore + other.moreBefore,
-                moreInside + other.moreInside);
+                correction);
     }
 }

@@ -10,10 +10,9 @@ import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.metrics.Metrics;
 import java.util.List;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 
 /** Scores the held-out rows where they are read, and reports their {@link Metrics}. */
-final class ValidateCollector implements ScanCollector {
+final class ValidateCollector implements HeldOutUse {
     private final Scorers scorers;
     private final Scorer scorer;
     private final Metrics total;
@@ -27,15 +26,12 @@ final class ValidateCollector implements ScanCollector {
     }
 
     @Override
-    public ScanLane open(List<SourceColumn> columns) {
-        var exampleReader = new ExampleReader(scorer.encoding(), columns);
+    public Lane openHeldOut(List<SourceColumn> columns) {
+
         var features = new FeatureEncoder(scorer.encoding(), columns);
         var labels = new LabelEncoder(scorer.target().orElseThrow(), columns);
         var weights = new SampleWeights(scorer.encoding(), columns);
-        return rows -> {
-            int[] held = IntStream.range(0, rows.size())
-                    .filter(row -> exampleReader.isHeldOut(rows, row))
-                    .toArray();
+        return (rows, held, _) -> {
             scorers.onOwnThread(Executors.callable(() -> scorer.score(
                     features,
                     rows,

@@ -12,13 +12,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * How spooled examples become the matrices of a batch.
  *
  * @param classWeights one for each class, or none if the model does not classify
  * @param meanWeight of all examples that the job can train on
- * @param hasPortions whether some row has more than one
  */
 record BatchShape(
         int batchSize,
@@ -26,31 +26,37 @@ record BatchShape(
         List<Double> classWeights,
         double meanWeight,
         Portions portions,
-        boolean hasPortions) {
-    /** Fills one row of a matrix from an example. */
+        Blend blend) {
+    /** Fills one row of a matrix from the example at a position of the model's order. */
     interface RowFiller {
-        void fill(int row, ByteCursor example, long draw);
+        void fill(int row, ByteCursor example, long position);
     }
 
-    static BatchShape of(FeedSpec spec) {
+    static BatchShape of(FeedSpec spec, int batchSize, SourceFigures figures, Blend blend) {
         List<Double> weights = spec.encoding().target().orElse(null) instanceof PredictionTarget.Classes classes
                 ? classes.weights()
                 : List.of();
         return new BatchShape(
-                spec.batchSize(), ExampleFormat.of(spec.encoding()), weights, 1, Portions.WHOLE_ROWS, false);
+                batchSize,
+                ExampleFormat.of(spec.encoding()),
+                weights,
+                figures.meanWeightOfAnExample(),
+                figures.portions(),
+                blend);
     }
 
     BatchShape ofSize(int rows) {
-        return new BatchShape(rows, examples, classWeights, meanWeight, portions, hasPortions);
-    }
-
-    BatchShape weighing(double mean, Portions dealt, boolean someRow) {
-        return new BatchShape(batchSize, examples, classWeights, mean, dealt, someRow);
+        return new BatchShape(rows, examples, classWeights, meanWeight, portions, blend);
     }
 
     /** Reads the label, and gives into how many examples the row is divided. */
     int readPortions(ByteCursor example) {
         return portions.of(examples.readWeight(example, classWeights));
+    }
+
+    private double meanWeightAt(long position) {
+        Optional<Blend.Thinned> thinned = blend.thinnedAt(position);
+        return thinned.isPresent() ? thinned.get().meanWeight() : meanWeight;
     }
 
     private float readWeight(ByteCursor example) {
@@ -64,21 +70,22 @@ record BatchShape(
     }
 
     /** @param cols the columns of the batch that the matrix is to hold */
-    RowFiller filler(BatchPart part, Span cols, Matrix into) {
+    RowFiller filler(BatchPart part, Span cols, long seed, Matrix into) {
         return switch (part) {
-            case FEATURES -> featureFiller(cols, into);
+            case FEATURES -> featureFiller(cols, seed, into);
             case LABELS -> labelFiller(cols, into);
             case WEIGHTS -> (row, example, _) -> into.set(row, 0, readWeight(example));
-            case RELATIVE_WEIGHTS -> (row, example, _) -> into.set(row, 0, (float) (readWeight(example) / meanWeight));
+            case RELATIVE_WEIGHTS ->
+                (row, example, position) -> into.set(row, 0, (float) (readWeight(example) / meanWeightAt(position)));
         };
     }
 
-    private RowFiller featureFiller(Span cols, Matrix into) {
+    private RowFiller featureFiller(Span cols, long seed, Matrix into) {
         float[] inputs = new float[examples.width()];
         Objects.checkFromToIndex(cols.from(), cols.to(), inputs.length);
-        return (row, example, draw) -> {
+        return (row, example, position) -> {
             examples.readLabel(example);
-            examples.readFeatures(example, draw, inputs);
+            examples.readFeatures(example, ExampleFormat.draw(seed, position), inputs);
             MemorySegment.copy(
                     inputs,
                     cols.from(),

@@ -19,7 +19,9 @@ import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.scan.DrawCounts;
 import dev.weft.training.input.scan.Findings;
+import dev.weft.training.input.scan.Pass;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
@@ -40,9 +42,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -141,24 +143,22 @@ public final class ClusterFeeds implements Feeds {
 
     @Override
     public long countRows(FeedSpec spec) {
-        long rows = persistently(() -> {
-            LongAdder total = new LongAdder();
-            var task = new SourceScan.Count(spec.encoding());
-            try (ScanResult scanResult = scans.run(spec.source(), task)) {
-                scanResult.forEachReport(Long.class, (_, counted) -> total.add(counted));
-            }
-            return total.sum();
-        });
+        DrawCounts counts = persistently(
+                () -> Pass.withoutExamples(scans, spec.source(), spec.encoding(), Optional.empty(), (_, _, _) -> {}));
+        long rows = Arrays.stream(counts.rows()).sum();
         if (rows == 0) {
             throw new FeedException("The model's source is empty: its query returns no row with a known label");
         }
-        sizes.remember(spec, rows);
+        sizes.remember(
+                spec,
+                SourceFigures.of(counts, spec.encoding(), sizes.guess(spec).portions()));
         return rows;
     }
 
     @Override
     public LongFunction<SamplingForecast> forecast(FeedSpec spec, double scanCoreSeconds, int nodes, int cores) {
-        var limits = new SpoolLimits(spec.encoding(), sizes.guess(spec), nodes);
+        var limits =
+                new SpoolLimits(spec.encoding(), Math.max(1, sizes.guess(spec).allRows()), nodes);
         return new SamplingCosts(limits, sourceEngine.storedRows(spec.source()), scanCoreSeconds, cores)::forecast;
     }
 
@@ -168,15 +168,8 @@ public final class ClusterFeeds implements Feeds {
     }
 
     private Feed open(FeedSpec spec, Drawings drawings, SourceScan.Payload payload) {
-        return new SpooledFeed(
-                store,
-                spec,
-                new SourceSampler(node, store, sizes, spec, payload),
-                scans,
-                drawings,
-                () -> (int) node.membership().alive().stream()
-                        .filter(Member::takesWork)
-                        .count());
+        return new SpooledFeed(store, spec, new SourceSampler(store, sizes, spec, payload), scans, drawings, () -> (int)
+                node.membership().alive().stream().filter(Member::takesWork).count());
     }
 
     @Override

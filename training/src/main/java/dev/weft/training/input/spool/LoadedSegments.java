@@ -44,18 +44,20 @@ final class LoadedSegments {
     }
 
     /** Blocks until the segment is loaded. The caller must close what it gets. */
-    Segment open(SpoolIndex index, int slot) {
-        var key = new Key(index.pieces().getFirst().file(), slot);
+    Segment open(SpoolIndex index, SpoolIndex.Stretch stretch) {
+        var key = new Key(index.pieces().getFirst().file(), stretch.slot());
         var fresh = new Loaded();
         Loaded entry = acquire(key, fresh);
         if (entry.equals(fresh)) {
             var _ = entry.segment.completeAsync(
-                    () -> Segment.load(store, scratch, index, slot, keyCountsOf(index)), Runnable::run);
+                    () -> Segment.load(store, scratch, index, stretch, keyCountsOf(index)), Runnable::run);
         }
         try {
             Segment segment = entry.segment.join();
             // A job that finds a paged segment damaged starts again, and must then not be given the same file.
-            Executor closing = index.shuffle().singleSegment() && segment.isInMemory() ? AFTER_A_MOMENT : Runnable::run;
+            Executor closing = index.shuffleOf(stretch.stratum()).singleSegment() && segment.isInMemory()
+                    ? AFTER_A_MOMENT
+                    : Runnable::run;
             return segment.sharedUntil(() -> closing.execute(() -> release(key, entry)));
         } catch (CompletionException e) {
             forget(key, entry);

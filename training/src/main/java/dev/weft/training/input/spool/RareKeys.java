@@ -24,21 +24,21 @@ final class RareKeys {
     private final int input;
     private final KeyCounts ofSource;
 
-    /** @param rows the offset of a record for each of the segment's examples, with those of one row side by side */
-    RareKeys(BatchShape shape, int input, SpoolRecords records, int[] rows, int segments, KeyCounts ofSource) {
-        ExampleFormat format = shape.examples();
+    /**
+     * @param rows the offset of a record for each of the segment's rows
+     * @param segments 0 if the segment has only some classes. Its counts would then hide the keys of those differently, and so give the label away
+     */
+    RareKeys(ExampleFormat format, int input, SpoolRecords records, int[] rows, int segments, KeyCounts ofSource) {
         this.input = input;
         this.ofSource = ofSource;
         this.format = format;
         this.segments = segments;
         counters = new short[2]
                 [Integer.highestOneBit(Math.clamp((long) COUNTERS_FOR_A_ROW * rows.length, 1, COUNTERS_MAX))];
-        for (int place = 0; place < rows.length; place++) {
-            ByteCursor example = records.open(rows[place]);
-            // All portions of a row together count once.
-            if (place % shape.readPortions(example) == 0) {
-                format.readAllKeys(example, input, (key, _) -> count(key));
-            }
+        for (int record : rows) {
+            ByteCursor example = records.open(record);
+            format.readLabel(example);
+            format.readAllKeys(example, input, (key, _) -> count(key));
         }
     }
 
@@ -60,7 +60,7 @@ final class RareKeys {
         }
         int inSource = ofSource.of(input, key);
         if (inSource == KeyCounts.MANY) {
-            return Math.max(inSource, (double) inSegment * segments);
+            return segments == 0 ? Double.POSITIVE_INFINITY : Math.max(inSource, (double) inSegment * segments);
         }
         return segments == 1 ? Math.min(inSource, inSegment) : inSource;
     }

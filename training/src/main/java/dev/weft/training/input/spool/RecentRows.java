@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import com.google.common.primitives.Longs;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.training.encoding.InputConsumer;
@@ -10,13 +11,14 @@ import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SpoolRecords;
 import dev.weft.training.input.spool.SpoolIndex.Stretch;
 import dev.weft.training.source.FeedSpec;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A sample of a job's source that costs no scan: the whole segments from which its last batches came. No row is in it twice, and it does
+ * A sample of a job's source that costs no scan: rows of the segments from which its last batches came, with the classes in their natural shares. No row is in it twice, and it does
  * not depend on how the job's rows were divided into spools.
  */
 public final class RecentRows implements AutoCloseable {
@@ -27,23 +29,23 @@ public final class RecentRows implements AutoCloseable {
 
     private static final long BYTES_WANTED = 256L << 20;
 
-    /** The rows of one segment, as they were fed. Its first row has the number {@code first} in the whole sample. */
+    /** The rows of one segment. Its first row has the number {@code first} in the whole sample. */
     public static final class Part {
         public final int first;
         public final int size;
         private final SpoolIndex index;
-        private final Stretch stretch;
+
         private final SpoolRecords records;
         private final int[] order;
         private final float[] scratch;
 
-        private Part(int first, int size, SpoolIndex index, Stretch stretch, Segment segment) {
+        private Part(int first, int sizeMax, SpoolIndex index, Segment segment) {
             this.first = first;
-            this.size = size;
             this.index = index;
-            this.stretch = stretch;
+
             records = segment.records();
-            order = segment.order(stretch);
+            order = segment.rows(index.shape());
+            size = Math.min(sizeMax, order.length);
             scratch = new float[format().width()];
         }
 
@@ -71,7 +73,7 @@ public final class RecentRows implements AutoCloseable {
         }
 
         private long drawOf(int row) {
-            return ExampleFormat.draw(index.shuffle().seed(), stretch.start() + row);
+            return index.draw((long) first + row);
         }
 
         private ExampleFormat format() {
@@ -101,26 +103,52 @@ public final class RecentRows implements AutoCloseable {
 
     /** Shows the first so many rows, or all. Each call shows the same ones. */
     public void visit(int rows, Consumer<Part> visitor) {
-        int wanted = Math.min(rows, ROWS_MAX);
+        if (from > last) {
+            return;
+        }
+        Spool spool = feed.spool(from, last);
+        long[] examples = readOrDiscard(spool, () -> SpoolIndex.read(store, spool.index()))
+                .shape()
+                .blend()
+                .examples();
+        int largest = Longs.indexOf(examples, Longs.max(examples));
+        double share = (double) examples[largest] / Arrays.stream(examples).sum();
+        int ofLargest = visit(largest, 0, (int) (share * Math.min(rows, ROWS_MAX)), visitor);
+        int seen = ofLargest;
+        for (int stratum = 0; stratum < examples.length; stratum++) {
+            if (stratum != largest) {
+                seen += visit(
+                        stratum,
+                        seen,
+                        (int) Math.round((double) ofLargest * examples[stratum] / examples[largest]),
+                        visitor);
+            }
+        }
+    }
+
+    /** Returns how many rows of the stratum it has shown. */
+    private int visit(int stratum, int first, int wanted, Consumer<Part> visitor) {
         Set<Integer> segments = new HashSet<>();
         int seen = 0;
         for (long iteration = from; iteration <= last && seen < wanted; ) {
             Spool spool = feed.spool(iteration, last);
             SpoolIndex index = readOrDiscard(spool, () -> SpoolIndex.read(store, spool.index()));
-            long position = index.shape().start(iteration);
+            long position = index.mix().drawnBefore(index.shape().start(iteration))[stratum];
             iteration = Math.min(last, spool.lastIteration()) + 1;
-            while (position < index.shape().start(iteration) && seen < wanted) {
-                Stretch stretch = index.stretchAt(position);
+            long end = index.mix().drawnBefore(index.shape().start(iteration))[stratum];
+            while (position < end && seen < wanted) {
+                Stretch stretch = index.stretchAt(stratum, position);
                 if (segments.add(stretch.segment())) {
-                    int size = (int) Math.min(wanted - seen, stretch.end() - stretch.start());
-                    try (Segment segment = readOrDiscard(spool, () -> loaded.open(index, stretch.slot()))) {
-                        visitor.accept(new Part(seen, size, index, stretch, segment));
+                    try (Segment segment = readOrDiscard(spool, () -> loaded.open(index, stretch))) {
+                        var part = new Part(first + seen, wanted - seen, index, segment);
+                        visitor.accept(part);
+                        seen += part.size;
                     }
-                    seen += size;
                 }
                 position = stretch.end();
             }
         }
+        return seen;
     }
 
     /** The next try then draws the rows again. */

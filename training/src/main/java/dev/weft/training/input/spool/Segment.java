@@ -4,6 +4,7 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.executor.memory.OverflowFile;
 import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.store.Store;
+import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.SpoolPiece;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** One segment's records, gathered from every piece of a spool. */
 final class Segment implements AutoCloseable {
@@ -54,7 +56,8 @@ final class Segment implements AutoCloseable {
         this.keysOfSource = keysOfSource;
     }
 
-    static Segment load(Store store, Path scratch, SpoolIndex index, int slot, KeyCounts keysOfSource) {
+    static Segment load(Store store, Path scratch, SpoolIndex index, Stretch stretch, KeyCounts keysOfSource) {
+        int slot = stretch.slot();
         int bytes = Math.toIntExact(
                 index.pieces().stream().mapToLong(piece -> piece.bytes(slot)).sum());
         Arena arena = Arena.ofShared();
@@ -68,9 +71,14 @@ final class Segment implements AutoCloseable {
                     ? new RandomAccessBytes.InMemory(arena.allocate(bytes, Long.BYTES))
                     : file.allocate(bytes);
             FanOut.run(transfers(index.pieces(), slot), transfer -> fetch(store, transfer, memory));
-            long expected = index.starts()[slot + 1] - index.starts()[slot];
+            long expected = stretch.end() - stretch.start();
             var records = new SpoolRecords(memory, bytes);
-            return new Segment(release, records, index.shuffle(), records.sortedByContent(expected), keysOfSource);
+            return new Segment(
+                    release,
+                    records,
+                    index.shuffleOf(stretch.stratum()),
+                    records.sortedByContent(expected),
+                    keysOfSource);
         } catch (RuntimeException e) {
             release.run();
             throw e;
@@ -133,9 +141,25 @@ final class Segment implements AutoCloseable {
         return order;
     }
 
+    /** The offsets of a record for each row, in any order that is the same on all nodes. All portions of a row together count once. */
+    int[] rows(BatchShape shape) {
+        int[] rows = shape.portions().equals(Portions.WHOLE_ROWS)
+                ? sorted.clone()
+                : IntStream.range(0, sorted.length)
+                        .filter(place -> place % shape.readPortions(records.open(sorted[place])) == 0)
+                        .map(place -> sorted[place])
+                        .toArray();
+        shuffle.permute(0, 0, rows);
+        return rows;
+    }
+
     RareKeys rareKeys(BatchShape shape, int input) {
         return rareKeys.computeIfAbsent(
-                input, _ -> new RareKeys(shape, input, records, sorted, shuffle.segments(), keysOfSource));
+                input,
+                _ -> shape.blend().strata().size() > 1
+                        ? new RareKeys(shape.examples(), input, records, new int[0], 0, keysOfSource)
+                        : new RareKeys(
+                                shape.examples(), input, records, rows(shape), shuffle.segments(), keysOfSource));
     }
 
     @Override

@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 
 /** Loads segments in the background, and frees each once it has been evicted and nobody is reading it. */
 final class SegmentCache {
-    /** Names a segment of a spool. It serves the positions from {@code start} up to {@code end}. */
-    record Key(FileRef spool, int slot, long start, long end) {}
+    /** Names a segment of a spool. It serves its stratum's positions from {@code start} up to {@code end}. */
+    record Key(FileRef spool, int stratum, int slot, long start, long end) {}
 
     private static final class Entry {
         final CompletableFuture<Segment> segment = new CompletableFuture<>();

@@ -6,29 +6,30 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
-import dev.weft.training.input.order.SegmentRange;
+import dev.weft.training.input.order.Mix;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Everything a node needs to read a spool.
  *
- * @param rows how many examples a pass has
- * @param starts the position of each segment's first row, and then the position after the last segment
+ * @param parts one for each stratum
+ * @param hidesFrom the position from which {@link RareKeys} are hidden
  */
 record SpoolIndex(
         int format,
         SourceScan.Payload payload,
         BatchShape shape,
-        Shuffle shuffle,
-        SegmentRange window,
-        long rows,
-        long[] starts,
+        List<Part> parts,
+        Coverage coverage,
+        long hidesFrom,
         List<SpoolPiece> pieces,
         Optional<Keys> keys) {
     static final int FORMAT = 5;
@@ -37,12 +38,20 @@ record SpoolIndex(
     record Keys(List<Integer> sizes, FileRef file) {}
 
     /**
+     * The segments of one stratum.
+     *
+     * @param starts in the stratum's own order, the position of each segment's first example, and then that after the last segment
+     */
+    @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+    record Part(Window window, int firstSlot, long[] starts) {}
+
+    /**
      * A segment in one pass.
      *
      * @param slot which of the spool's segments holds its rows
-     * @param start the position of its first row
+     * @param start the position of its first example, in its stratum's own order
      */
-    record Stretch(int slot, long pass, int segment, long start, long end) {}
+    record Stretch(int stratum, int slot, long pass, int segment, long start, long end) {}
 
     SpoolIndex {
         if (format != FORMAT) {
@@ -64,7 +73,7 @@ record SpoolIndex(
 
     /** The same rows, in batches of another size. */
     SpoolIndex inBatchesOf(int batchSize) {
-        return new SpoolIndex(format, payload, shape.ofSize(batchSize), shuffle, window, rows, starts, pieces, keys);
+        return new SpoolIndex(format, payload, shape.ofSize(batchSize), parts, coverage, hidesFrom, pieces, keys);
     }
 
     /** The size of one copy of the spool. */
@@ -73,46 +82,69 @@ record SpoolIndex(
     }
 
     long drawnRows() {
-        return starts[window.size()] - starts[0];
+        return parts.stream()
+                .mapToLong(part -> part.starts[part.window.size()] - part.starts[0])
+                .sum();
+    }
+
+    Mix mix() {
+        return shape.blend().mix();
+    }
+
+    Shuffle shuffleOf(int stratum) {
+        return parts.get(stratum).window.shuffle();
+    }
+
+    /** About how many examples a segment has. That is of the smallest that reading will leave behind, if there is one. */
+    long examplesOfASegment() {
+        long[] examples = shape.blend().examples();
+        return IntStream.range(0, examples.length)
+                .filter(stratum -> !shuffleOf(stratum).singleSegment())
+                .mapToLong(stratum ->
+                        Math.ceilDiv(examples[stratum], shuffleOf(stratum).segments()))
+                .min()
+                .orElseGet(shape.blend()::allExamples);
     }
 
     long firstIteration() {
-        return Math.ceilDiv(starts[0], shape.batchSize()) + 1;
+        return Math.ceilDiv(coverage.from(), shape.batchSize()) + 1;
     }
 
-    /**
-     * The last iteration that the spool covers. One that serves every pass has no end, and gives a huge number to which
-     * callers can still add.
-     */
+    /** The last iteration that the spool covers, or {@link Coverage#ENDLESS}. */
     long lastIteration() {
-        return window.servesEveryPass(shuffle) ? Long.MAX_VALUE / 2 : starts[window.size()] / shape.batchSize();
+        return coverage.to() == Coverage.ENDLESS ? Coverage.ENDLESS : coverage.to() / shape.batchSize();
     }
 
     /** See {@link ExampleFormat#draw}. */
-    long draw(long iteration, int row) {
-        return ExampleFormat.draw(shuffle.seed(), shape.start(iteration) + row);
+    long draw(long position) {
+        return ExampleFormat.draw(shuffleOf(0).seed(), position);
     }
 
-    Stretch stretchAt(long position) {
-        long passesBefore = window.servesEveryPass(shuffle) ? position / rows : 0;
-        long shift = passesBefore * rows;
+    /** @param position in the stratum's own order */
+    Stretch stretchAt(int stratum, long position) {
+        Part part = parts.get(stratum);
+        long examples = shape.blend().examples()[stratum];
+        long passesBefore = part.window.servesEveryPass() ? position / examples : 0;
+        long shift = passesBefore * examples;
         // Find the last slot that starts at or before the position, which cannot be an empty one.
         int low = 0;
-        int high = window.size();
+        int high = part.window.size();
         while (high - low > 1) {
             int middle = (low + high) >>> 1;
-            if (starts[middle] <= position - shift) {
+            if (part.starts[middle] <= position - shift) {
                 low = middle;
             } else {
                 high = middle;
             }
         }
-        long number = window.first() + low;
+        long number = part.window.segments().first() + low;
+        int segments = part.window.shuffle().segments();
         return new Stretch(
-                low,
-                passesBefore + number / shuffle.segments(),
-                (int) (number % shuffle.segments()),
-                shift + starts[low],
-                shift + starts[low + 1]);
+                stratum,
+                part.firstSlot + low,
+                passesBefore + number / segments,
+                (int) (number % segments),
+                shift + part.starts[low],
+                shift + part.starts[low + 1]);
     }
 }

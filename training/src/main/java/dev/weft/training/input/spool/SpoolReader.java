@@ -11,6 +11,7 @@ import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.encoding.InputConsumer;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Spool;
+import dev.weft.training.input.order.Mix;
 import dev.weft.training.input.scan.ByteCursor;
 import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SpoolRecords;
@@ -42,7 +43,7 @@ final class SpoolReader implements BatchReader {
     }
 
     private interface SegmentVisitor {
-        void visit(int row, Segment segment, long pass, int record);
+        void visit(int row, Segment segment, int record);
     }
 
     private final Store store;
@@ -81,13 +82,15 @@ final class SpoolReader implements BatchReader {
         }
         Known known = require(iteration);
         SpoolIndex index = known.index().get();
-        BatchShape.RowFiller filler = index.shape().filler(part, rect.cols(), into);
+        BatchShape.RowFiller filler =
+                index.shape().filler(part, rect.cols(), index.shuffleOf(0).seed(), into);
+        long start = index.shape().start(iteration);
         int first = rect.rows().from();
         visit(
                 known,
                 iteration,
                 rect.rows(),
-                (row, records, record) -> filler.fill(row - first, records.open(record), index.draw(iteration, row)));
+                (row, records, record) -> filler.fill(row - first, records.open(record), start + row));
         noteRead(known, iteration);
     }
 
@@ -107,7 +110,7 @@ final class SpoolReader implements BatchReader {
         visit(known, iteration, rect.rows(), (row, records, record) -> {
             ByteCursor example = records.open(record);
             format.readLabel(example);
-            format.readNonZeros(example, index.draw(iteration, row), scratch, inRect);
+            format.readNonZeros(example, index.draw(index.shape().start(iteration) + row), scratch, inRect);
             entries.endRow();
         });
         noteRead(known, iteration);
@@ -119,13 +122,15 @@ final class SpoolReader implements BatchReader {
         Known known = require(iteration);
         SpoolIndex index = known.index().get();
         ExampleFormat format = index.shape().examples();
+        long examples = index.shape().blend().allExamples();
         SparseRows.Builder keys = new SparseRows.Builder(rows.length());
-        visitSegments(known, iteration, rows, (row, segment, pass, record) -> {
+        visitSegments(known, iteration, rows, (row, segment, record) -> {
             ByteCursor example = segment.records().open(record);
             format.readLabel(example);
-            long draw = index.draw(iteration, row);
-            // Portions repeat a row within a pass. Hiding only their keys would give their labels away.
-            boolean showsAll = (pass == 0 && !index.shape().hasPortions()) || format.rareRows(input) == 0;
+            long position = index.shape().start(iteration) + row;
+            long draw = index.draw(position);
+            long pass = position / examples;
+            boolean showsAll = position < index.hidesFrom() || format.rareRows(input) == 0;
             format.readKeys(example, draw, input, (key, weight) -> {
                 if (showsAll || !segment.rareKeys(index.shape(), input).hides(key, draw, pass)) {
                     keys.add(key, weight);
@@ -140,10 +145,8 @@ final class SpoolReader implements BatchReader {
     /** Looks ahead a few times in each segment, or in each iteration if those are longer. */
     private void noteRead(Known known, long iteration) {
         SpoolIndex index = known.index().get();
-        long gap = index.rows()
-                / index.shuffle().segments()
-                / LOOKS_IN_A_SEGMENT
-                / index.shape().batchSize();
+        long gap =
+                index.examplesOfASegment() / LOOKS_IN_A_SEGMENT / index.shape().batchSize();
         long last = lookedAheadAt.get();
         if ((last == 0 || Math.abs(iteration - last) > gap) && lookedAheadAt.compareAndSet(last, iteration)) {
             Thread.startVirtualThread(() -> advanceTo(index, iteration));
@@ -155,40 +158,93 @@ final class SpoolReader implements BatchReader {
     }
 
     private void visit(Known known, long iteration, Span rows, RowVisitor visitor) {
-        visitSegments(
-                known, iteration, rows, (row, segment, _, record) -> visitor.visit(row, segment.records(), record));
+        visitSegments(known, iteration, rows, (row, segment, record) -> visitor.visit(row, segment.records(), record));
     }
 
     private void visitSegments(Known known, long iteration, Span rows, SegmentVisitor visitor) {
         SpoolIndex index = known.index().get();
         Objects.checkFromToIndex(rows.from(), rows.to(), index.shape().batchSize());
-        long batchStart = index.shape().start(iteration);
-        long end = batchStart + rows.to();
-        for (long next = batchStart + rows.from(); next < end; ) {
-            Stretch stretch = index.stretchAt(next);
-            long from = next;
-            long to = Math.min(end, stretch.end());
-            segments.use(key(known, stretch), loader(index, stretch), segment -> {
-                int[] order = segment.order(stretch);
-                for (long position = from; position < to; position++) {
-                    visitor.visit(
-                            (int) (position - batchStart),
-                            segment,
-                            stretch.pass(),
-                            order[(int) (position - stretch.start())]);
+        var walk = new Walk(known, index.shape().start(iteration), rows, visitor);
+        while (walk.position < walk.end) {
+            walk.goOn(0);
+        }
+    }
+
+    /** Visits some rows of a batch in their order, which takes one segment of each stratum at a time. */
+    private final class Walk {
+        private final Known known;
+        private final SpoolIndex index;
+        private final long batchStart;
+        private final long end;
+        private final SegmentVisitor visitor;
+
+        /** These are by stratum, and count in its own order. */
+        private final long[] next;
+
+        private final long[] ends;
+        private final long[] starts;
+        private final Segment[] held;
+        private final int[][] orders;
+        private long position;
+
+        Walk(Known known, long batchStart, Span rows, SegmentVisitor visitor) {
+            this.known = known;
+            this.batchStart = batchStart;
+            this.visitor = visitor;
+            index = known.index().get();
+            position = batchStart + rows.from();
+            end = batchStart + rows.to();
+            next = index.mix().drawnBefore(position);
+            ends = index.mix().drawnBefore(end);
+            starts = new long[next.length];
+            held = new Segment[next.length];
+            orders = new int[next.length][];
+        }
+
+        /** Holds the segments of the strata from this one on, and goes on until one of them ends. */
+        void goOn(int stratum) {
+            if (stratum == next.length) {
+                visitHeld();
+            } else if (next[stratum] == ends[stratum]) {
+                goOn(stratum + 1);
+            } else {
+                Stretch stretch = index.stretchAt(stratum, next[stratum]);
+                segments.use(key(known, stretch), loader(index, stretch), segment -> {
+                    held[stratum] = segment;
+                    orders[stratum] = segment.order(stretch);
+                    starts[stratum] = stretch.start();
+                    if (next[stratum] >= stretch.end()) {
+                        throw new IllegalStateException("A spool lacks a row that it should have");
+                    }
+                    goOn(stratum + 1);
+                });
+            }
+        }
+
+        private void visitHeld() {
+            Mix mix = index.mix();
+            for (; position < end; position++) {
+                int stratum = mix.stratumAt(position);
+                int place = (int) (next[stratum] - starts[stratum]);
+                if (place == orders[stratum].length) {
+                    return;
                 }
-            });
-            next = to;
+                visitor.visit((int) (position - batchStart), held[stratum], orders[stratum][place]);
+                next[stratum]++;
+            }
         }
     }
 
     private void advanceTo(SpoolIndex index, long iteration) {
         int batchSize = index.shape().batchSize();
-        long segmentRows = Math.ceilDiv(index.rows(), index.shuffle().segments());
-        long start = index.shape().start(iteration);
-        long keptFrom = start - (long) ITERATIONS_KEPT_BEHIND * batchSize;
-        long keptTo = start + SEGMENTS_KEPT_AHEAD * (segmentRows + batchSize);
-        segments.evict(key -> key.end() <= keptFrom || key.start() > keptTo || isSuperseded(key, iteration));
+        long segmentRows = index.examplesOfASegment();
+        long[] drawn = index.mix().drawnBefore(index.shape().start(iteration));
+        long behind = (long) ITERATIONS_KEPT_BEHIND * batchSize;
+        long ahead = SEGMENTS_KEPT_AHEAD * (segmentRows + batchSize);
+        segments.evict(key -> key.stratum() >= drawn.length
+                || key.end() <= drawn[key.stratum()] - behind
+                || key.start() > drawn[key.stratum()] + ahead
+                || isSuperseded(key, iteration));
         fetch(iteration + 1);
         fetch(iteration + 1 + segmentRows / 2 / batchSize);
     }
@@ -208,12 +264,15 @@ final class SpoolReader implements BatchReader {
         try {
             find(iteration).ifPresent(known -> {
                 SpoolIndex index = known.index().get();
-                long end = index.shape().start(iteration + 1);
-                for (long next = index.shape().start(iteration); next < end; ) {
-                    Stretch stretch = index.stretchAt(next);
-                    SegmentCache.Key key = key(known, stretch);
-                    segments.prefetch(key, loader(index, stretch));
-                    next = key.end();
+                long[] starts = index.mix().drawnBefore(index.shape().start(iteration));
+                long[] ends = index.mix().drawnBefore(index.shape().start(iteration + 1));
+                for (int stratum = 0; stratum < starts.length; stratum++) {
+                    for (long next = starts[stratum]; next < ends[stratum]; ) {
+                        Stretch stretch = index.stretchAt(stratum, next);
+                        SegmentCache.Key key = key(known, stretch);
+                        segments.prefetch(key, loader(index, stretch));
+                        next = key.end();
+                    }
                 }
             });
         } catch (StoreException e) {
@@ -222,13 +281,14 @@ final class SpoolReader implements BatchReader {
     }
 
     private static SegmentCache.Key key(Known known, Stretch stretch) {
-        return known.index().get().shuffle().singleSegment()
-                ? new SegmentCache.Key(known.spool().index(), 0, 0, Long.MAX_VALUE)
-                : new SegmentCache.Key(known.spool().index(), stretch.slot(), stretch.start(), stretch.end());
+        return known.index().get().shuffleOf(stretch.stratum()).singleSegment()
+                ? new SegmentCache.Key(known.spool().index(), stretch.stratum(), stretch.slot(), 0, Long.MAX_VALUE)
+                : new SegmentCache.Key(
+                        known.spool().index(), stretch.stratum(), stretch.slot(), stretch.start(), stretch.end());
     }
 
     private Supplier<Segment> loader(SpoolIndex index, Stretch stretch) {
-        return () -> loaded.open(index, stretch.slot());
+        return () -> loaded.open(index, stretch);
     }
 
     private Optional<Known> find(long iteration) {

@@ -14,6 +14,7 @@ import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
+import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
@@ -50,6 +51,9 @@ final class SpooledFeed implements Feed {
     private final Drawings drawings;
     private final String folder;
 
+    /** Rows that could not be kept are not drawn. */
+    private final Optional<KeptHeldOut> heldOut;
+
     /** The spools that were let go, and those of them that are no longer recorded. */
     private final Set<FileRef> released = ConcurrentHashMap.newKeySet();
 
@@ -63,6 +67,9 @@ final class SpooledFeed implements Feed {
         this.scans = scans;
         this.drawings = drawings;
         folder = "feed/%s/".formatted(Drawings.nameOf(spec));
+        heldOut = spec.heldOut()
+                .filter(_ -> drawings.sourceCoreSeconds().isPresent())
+                .map(_ -> KeptHeldOut.of(store, drawings, spec));
         this.nodes = nodes;
         this.store = store;
         this.spec = spec;
@@ -138,13 +145,18 @@ final class SpooledFeed implements Feed {
         OpenLease lease = store.openScratchLease("Sampling from iteration " + from);
         try {
             var limits = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt());
+            Optional<LowestRows.Taker> taker = heldOut.filter(KeptHeldOut::isMissing)
+                    .map(rows -> new LowestRows.Taker(rows.hold(), lease.lease()));
             SpoolIndex index = sampler.sample(
                     scans.keepingIn(drawings, folder + "scan/%d/".formatted((from - 1) * batchSize)),
-                    batchSize,
-                    from,
-                    iterations(batchSize, from, until, limits),
-                    limits.gatheredBytesMax(),
-                    lease.lease());
+                    new SourceSampler.Request(
+                            batchSize,
+                            from,
+                            iterations(batchSize, from, until, limits),
+                            limits.gatheredBytesMax(),
+                            taker,
+                            lease.lease()));
+            taker.ifPresent(taken -> heldOut.orElseThrow().keep(scans, taken, lease.lease()));
             Spool spool = write(index, lease);
             var manifest = new Manifest(List.of(spool.index()), Json.toBytes(sampler.knowledge()));
             FileRef kept = store.writeManifest(lease.lease(), CopyPlacement.upTo(3), manifest)
@@ -157,7 +169,11 @@ final class SpooledFeed implements Feed {
             tally = tally.plus(new SamplingTally(1, drawn, index.bytes(), nanos / 1e9));
             LOG.info(
                     "Spooled %d of %d rows, as %d bytes on %d nodes, in %d ms",
-                    drawn, index.rows(), index.bytes(), index.pieces().size(), nanos / 1_000_000);
+                    drawn,
+                    index.shape().blend().allExamples(),
+                    index.bytes(),
+                    index.pieces().size(),
+                    nanos / 1_000_000);
             return sample;
         } catch (RuntimeException e) {
             lease.close();

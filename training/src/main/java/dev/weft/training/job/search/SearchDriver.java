@@ -255,7 +255,7 @@ public final class SearchDriver implements AutoCloseable {
         return false;
     }
 
-    /** Samples the source and draws the held-out rows, at the same time. A search that is over before that has no trials. */
+    /** Samples the source, which also draws the held-out rows. A search that is over before that has no trials. */
     private void scan(Job job) {
         BooleanSupplier over = () -> isStopping()
                 || job.terms()
@@ -272,9 +272,11 @@ public final class SearchDriver implements AutoCloseable {
                 store.openLease("the search of model " + job.terms().model())) {
             requireWanted.run();
             var drawn = new CompletableFuture<FileRef>();
-            Runnable draw = () ->
-                    drawn.complete(validator.heldOutRows(job.recipe().orElseThrow(), Optional.empty(), open.lease()));
-            FanOut.run(List.of(draw, inputs::sample), Runnable::run, requireWanted);
+            Runnable draw = () -> {
+                inputs.sample();
+                drawn.complete(validator.heldOutRows(job.recipe().orElseThrow(), Optional.empty(), open.lease()));
+            };
+            FanOut.run(List.of(draw), Runnable::run, requireWanted);
             cluster.catalog()
                     .update(snapshot -> open.lease()
                             .guardAndEnd(Searches.noteHeldOut(snapshot, Jobs.current(snapshot, run), drawn.join()))

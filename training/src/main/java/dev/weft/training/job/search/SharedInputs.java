@@ -181,7 +181,7 @@ final class SharedInputs implements AutoCloseable {
         if (closed) {
             throw new CancellationException("The search is over");
         }
-        byRow = byRow.or(() -> Optional.of(feeds.apply(spec.inBatchesOf(1))));
+        byRow = byRow.or(() -> Optional.of(feeds.apply(spec.rowByRow())));
         return byRow.orElseThrow();
     }
 

@@ -47,6 +47,6 @@ final class HoldoutSidesTest {
                 new Class<?>[] {Cells.class},
                 (_, method, _) -> method.getName().equals("hash") ? (Object) 5L : (Object) false);
         new HoldoutSides(new Holdout(0.5, 1), exactHashes, id, columns)
-                .holdsOut(new RowPage(1, List.of(cells, cells)), 0);
+                .sideOf(new RowPage(1, List.of(cells, cells)), 0);
     }
 }

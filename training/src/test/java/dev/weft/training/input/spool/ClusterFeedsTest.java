@@ -216,12 +216,11 @@ final class ClusterFeedsTest {
     @EnabledOnOs(OS.LINUX)
     void heldOutRowsThatComeBackDamagedDuringTheScanAreNotStored() {
         start(4 * BATCH, row -> row);
-        // The first scan is for repeated rows.
-        table.afterEachScan = () -> table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "holdout-", 2);
-        var hold = new SourceScan.Hold(spec.encoding(), 7, 4 * BATCH, 0);
+        table.afterEachScan = () -> ScratchDamage.inOpenFiles(directory, "holdout-", 2);
+        var hold = SourceScan.Hold.of(spec.encoding(), 4 * BATCH);
         try (OpenLease open = cluster.stores.getFirst().openLease("held-out rows")) {
             assertThatThrownBy(() -> LowestRows.of(
-                            hold, task -> cluster.feeds.getFirst().scans().run(spec.source(), task), open.lease()))
+                            cluster.feeds.getFirst().scans(), spec.source(), spec.encoding(), hold, open.lease()))
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContaining("came back damaged");
         }

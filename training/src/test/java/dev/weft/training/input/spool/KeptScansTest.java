@@ -10,6 +10,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.BatchReader;
@@ -21,6 +22,8 @@ import dev.weft.training.job.control.ActivityWatch;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
+import dev.weft.training.source.HeldOutSample;
+import dev.weft.training.source.Thinning;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -119,18 +122,36 @@ final class KeptScansTest implements Drawings {
     @Test
     void heldOutRowsAreThoseOfOneScan() {
         start(row -> row % 1_000_000);
-        var hold =
-                new SourceScan.Hold(spec.encoding().holdingOut(Optional.of(new Holdout(0.2, 7))), 7, 500, 0.2 * ROWS);
+        Encoding split = spec.encoding().holdingOut(Optional.of(new Holdout(0.2, 7)));
 
         failEveryThirdQuery();
 
         List<Double> disturbed =
-                persistently(() -> heldOut(hold, gateway().scans().keepingIn(this, "held/")));
+                persistently(() -> heldOut(split, gateway().scans().keepingIn(this, "held/")));
         assertThat(table.rowsRead - rowsLost)
-                .as("one scan for repeats, and one for the rows")
+                .as("one scan for the rows, and one for the copies that it passed over")
                 .isEqualTo(2L * ROWS);
         table.afterEachScan = () -> {};
-        assertThat(disturbed).hasSize(500).isEqualTo(heldOut(hold, gateway().scans()));
+        assertThat(disturbed).hasSize(500).isEqualTo(heldOut(split, gateway().scans()));
+    }
+
+    @Test
+    void oneScanGivesTheBatchesTheCountsAndTheHeldOutRows() {
+        start(row -> row);
+        Encoding split = spec.encoding().holdingOut(Optional.of(new Holdout(0.2, 7)));
+        var sample = Optional.of(new HeldOutSample(spec.source().query(), 500));
+        spec = new FeedSpec(spec.source(), split, 7, BATCH, Optional.empty(), sample, false, Thinning.NONE);
+        int[] quiet = cluster.read(spec, 300, 1, 1);
+        List<Double> alone = heldOut(split, gateway().scans());
+        failEveryThirdQuery();
+
+        assertThat(persistently(this::batch)).isEqualTo(quiet);
+        Store store = cluster.stores.getFirst();
+        try (OpenLease open = store.openLease("held-out rows")) {
+            assertThat(valuesOf(KeptHeldOut.of(store, this, spec).take(gateway().scans(), _ -> true, open.lease())))
+                    .isEqualTo(alone);
+        }
+        assertThat(table.rowsRead - rowsLost).isEqualTo(ROWS);
     }
 
     @Test
@@ -204,16 +225,22 @@ final class KeptScansTest implements Drawings {
         }
     }
 
-    private List<Double> heldOut(SourceScan.Hold hold, ScanRunner scans) {
+    private List<Double> heldOut(Encoding split, ScanRunner scans) {
         Store store = cluster.stores.getFirst();
         try (OpenLease open = store.openLease("held-out rows")) {
-            return LowestRows.of(hold, task -> scans.run(spec.source(), task), open.lease()).files().stream()
-                    .map(file -> StoredRows.read(table.columns(spec.source()), store.readAll(file))
-                            .page())
-                    .flatMap(page -> IntStream.range(0, page.size()).mapToObj(page.column(0)::number))
-                    .sorted()
-                    .toList();
+            return valuesOf(LowestRows.of(scans, spec.source(), split, SourceScan.Hold.of(split, 500), open.lease()));
         }
+    }
+
+    private List<Double> valuesOf(LowestRows rows) {
+        return rows.files().stream()
+                .map(file -> StoredRows.read(
+                                table.columns(spec.source()),
+                                cluster.stores.getFirst().readAll(file))
+                        .page())
+                .flatMap(page -> IntStream.range(0, page.size()).mapToObj(page.column(0)::number))
+                .sorted()
+                .toList();
     }
 
     private void start(IntUnaryOperator values) {

@@ -15,7 +15,6 @@ import dev.weft.training.input.scan.SourceScanner;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -56,16 +55,7 @@ final class NumberTable implements SourceEngine {
     }
 
     @Override
-    public double heldBytesMax() {
-        return Double.POSITIVE_INFINITY;
-    }
-
-    /** It knows every row's number, and so leaves nothing to the queries that number copies. */
-    @Override
     public Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
-        if (part.numbered()) {
-            return Map.of();
-        }
         List<Integer> starts = new ArrayList<>();
         for (int start = 0; start < rows; start += PAGE_ROWS) {
             int share = start / PAGE_ROWS % part.cut().shares();
@@ -75,7 +65,6 @@ final class NumberTable implements SourceEngine {
         }
         Collections.shuffle(starts);
         List<String> nodes = List.copyOf(scanners.keySet());
-        Optional<int[]> copyNumbers = scan.task().numbering().map(_ -> copyNumbers());
         List<SourceColumn> columns = columns(source);
         Map<String, Long> counts = new HashMap<>();
         for (int page = 0; page < starts.size(); page++) {
@@ -83,24 +72,13 @@ final class NumberTable implements SourceEngine {
             int size = Math.min(PAGE_ROWS, rows - starts.get(page));
             ScanLane lane = scanners.get(node).open(scan, columns);
             int start = starts.get(page);
-            lane.add(new RowPage(
-                    size,
-                    Collections.nCopies(width, new Numbers(start, values, hashOfValue)),
-                    copyNumbers.map(numbers -> new Numbers(start, row -> numbers[row], hashOfValue)),
-                    Map.of()));
+            lane.add(new RowPage(size, Collections.nCopies(width, new Numbers(start, values, hashOfValue))));
             lane.finish();
             rowsRead += size;
             counts.merge(node, (long) size, Long::sum);
         }
         afterEachScan.run();
         return counts;
-    }
-
-    private int[] copyNumbers() {
-        Map<Integer, Integer> seen = new HashMap<>();
-        int[] numbers = new int[rows];
-        Arrays.setAll(numbers, row -> seen.merge(values.applyAsInt(row), 1, Integer::sum) - 1);
-        return numbers;
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.weft.store.Store;
 import dev.weft.tensor.SplitMix;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.scan.LowestRows;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -187,7 +189,7 @@ final class UniformBatchesTest {
         start(source.values);
         Encoding encoding = spec.encoding().holdingOut(Optional.of(new Holdout(0.2, 7)));
         int count = 5000;
-        int[] sample = heldOut(new SourceScan.Hold(encoding, 7, count, 0));
+        int[] sample = heldOut(encoding, count);
         assertThat(sample).hasSize(count);
         Stats different = differentRows(shuffled(source), count);
         assertThat((double) Arrays.stream(sample).distinct().count())
@@ -198,7 +200,7 @@ final class UniformBatchesTest {
                     .isCloseTo(share, within(TOLERANCE * Math.sqrt(share * (1 - share) / count)));
         }
 
-        int[] held = heldOut(new SourceScan.Hold(encoding, 7, ROWS, 0));
+        int[] held = heldOut(encoding, ROWS);
         int[] fed = Arrays.copyOf(
                 cluster.read(new FeedSpec(spec.source(), encoding, 7, BATCH), 1, PASS, PASS), ROWS - held.length);
         assertThat(Arrays.equals(sorted(Ints.concat(fed, held)), sorted(source.rows())))
@@ -206,12 +208,41 @@ final class UniformBatchesTest {
         assertSharesVaryByChance(fed);
     }
 
-    private int[] heldOut(SourceScan.Hold hold) {
+    /** Every value has two rows, and in the second case all values of a quarter of the table share one hash. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "32, 0", "0, 37500"})
+    void everyCopyIsOnTheSideThatItsValuesAndItsNumberGiveIt(int together, int valuesOfOneHash) {
+        start(Source.PAIRS.values);
+        table.hashOfValue = value -> value < valuesOfOneHash ? 0 : value;
+        Holdout split = new Holdout(0.4, 6).keepingTogether(together);
+        Encoding encoding = spec.encoding().holdingOut(Optional.of(split));
+        IntPredicate isHeldOut = row -> split.takes(RowHashes.ofCopy(
+                RowHashes.combine(0, table.hashOfValue.applyAsInt(row / 2)), together > 0 ? 0 : row % 2));
+        int[] held =
+                IntStream.range(0, ROWS).filter(isHeldOut).map(row -> row / 2).toArray();
+        int[] trained = IntStream.range(0, ROWS)
+                .filter(isHeldOut.negate())
+                .map(row -> row / 2)
+                .toArray();
+
+        assertThat(Arrays.equals(sorted(heldOut(encoding, ROWS)), held)).isTrue();
+        var dividing = new FeedSpec(spec.source(), encoding, 7, BATCH);
+        int[] fed = cluster.read(dividing, 1, PASS, PASS);
+        assertThat(Arrays.equals(sorted(Arrays.copyOf(fed, trained.length)), trained))
+                .isTrue();
+        assertThat(cluster.read(dividing, 200, 2, 2)).isEqualTo(Arrays.copyOfRange(fed, 199 * BATCH, 201 * BATCH));
+    }
+
+    private int[] heldOut(Encoding encoding, int count) {
         Store store = cluster.stores.getFirst();
         IntStream.Builder values = IntStream.builder();
         try (OpenLease open = store.openLease("held-out rows")) {
             for (FileRef file : LowestRows.of(
-                            hold, task -> cluster.feeds.getFirst().scans().run(spec.source(), task), open.lease())
+                            cluster.feeds.getFirst().scans(),
+                            spec.source(),
+                            encoding,
+                            SourceScan.Hold.of(encoding, count),
+                            open.lease())
                     .files()) {
                 StoredRows rows = StoredRows.read(table.columns(spec.source()), store.readAll(file));
                 for (int row = 0; row < rows.page().size(); row++) {

@@ -36,11 +36,10 @@ public final class FeedExtension implements Extension {
     public FeedExtension(ClusterNode node, Store store, Access access, Scorers scorers, Path nodeDirectory) {
         database = new SourceDatabase(store, node.catalog()::now);
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
-        validator = new ClusterValidator(node, store, scorers, database, feeds);
+        validator = new ClusterValidator(node, store, scorers, feeds);
         predictionCheck = new PredictionCheck(feeds.scans(), store, scorers, database);
         functions = List.of(
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningStep),
-                new RepeatsFunction(store, database::runningStep),
                 new SealedSourceFunction(),
                 new TrainingBatchFunction(
                         store, access, feeds, name -> database.queries().type(name)));

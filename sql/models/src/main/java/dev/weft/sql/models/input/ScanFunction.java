@@ -15,11 +15,8 @@ import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.statement.ResultRows;
 import dev.weft.sql.tables.parquet.read.VectorStubs;
 import dev.weft.store.Store;
-import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
-import dev.weft.training.input.scan.CopyNumbering;
-import dev.weft.training.input.scan.RepeatedHashes.Buckets;
 import dev.weft.training.input.scan.ScanLane;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
@@ -35,13 +32,11 @@ import io.trino.spi.function.table.TableFunctionDataProcessor;
 import io.trino.spi.function.table.TableFunctionProcessorProvider;
 import io.trino.spi.function.table.TableFunctionProcessorState;
 import io.trino.spi.type.Type;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Hands its input to the scanner of whichever node produced it, and returns only the node's id and a count. Its input
@@ -54,21 +49,13 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
 
     /**
      * @param scan as JSON
-     * @param numbered whether the last column has the numbers of the rows' copies
-     * @param passedOver the rows that other steps of the scan hand over
      * @param stubs the positions of the columns that come as stubs
      */
-    public record Handle(
-            String scan,
-            InputColumns input,
-            boolean numbered,
-            Buckets passedOver,
-            boolean wantsStubs,
-            Set<Integer> stubs)
+    public record Handle(String scan, InputColumns input, boolean wantsStubs, Set<Integer> stubs)
             implements SelectiveHandle {
         @Override
         public Handle takingStubs(Set<Integer> columns) {
-            return new Handle(scan, input, numbered, passedOver, wantsStubs, columns);
+            return new Handle(scan, input, wantsStubs, columns);
         }
     }
 
@@ -99,31 +86,24 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
             ConnectorAccessControl accessControl) {
         ScanStep step = ScanStep.of(NAME, arguments, running);
         SourceScan.Task task = step.scan().task();
-        List<String> columns = new ArrayList<>(task.columns());
-        if (step.numbered()) {
-            columns.add(step.copyColumn());
-        }
-        InputColumns input = step.input(arguments, columns);
-        Buckets passedOver = step.numbered() ? Buckets.NONE : step.repeated();
+        InputColumns input = step.input(arguments, task.columns());
         return TableFunctionAnalysis.builder()
                 .requiredColumns(ScanStep.INPUT, input.positions())
-                .handle(new Handle(
-                        Json.write(step.scan()), input, step.numbered(), passedOver, task.encodesFewRows(), Set.of()))
+                .handle(new Handle(Json.write(step.scan()), input, task.encodesFewRows(), Set.of()))
                 .build();
     }
 
     @Override
     protected TableFunctionProcessorProvider processors(Handle handle) {
         SourceScan scan = Json.read(handle.scan(), SourceScan.class);
-        List<SourceColumn> columns =
-                handle.input().columns().subList(0, scan.task().columns().size());
+        List<SourceColumn> columns = handle.input().columns();
         return Processors.streaming(
                 () -> new Processor(handle, scan.task(), UserErrors.reported(() -> scanner.open(scan, columns))));
     }
 
     private final class Processor implements TableFunctionDataProcessor {
         private final Handle handle;
-        private final Optional<CopyNumbering> numbering;
+
         private final Map<Integer, VectorStubs.Fetcher> fetchers;
         private final Retyping retyping;
         private final ScanLane lane;
@@ -131,7 +111,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         private boolean reported;
 
         Processor(Handle handle, SourceScan.Task task, ScanLane lane) {
-            this.numbering = task.numbering();
+
             this.handle = handle;
             fetchers = InputColumns.fetchers(handle.stubs(), store);
             retyping = new Retyping(task.holdout(), handle.input());
@@ -145,23 +125,10 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         }
 
         private TableFunctionProcessorState add(Page page) {
-            RowPage taken = retyping.of(handle.input().rows(withoutPassedOver(page), fetchers));
-            lane.add(handle.numbered() ? taken.numberedByLastColumn() : taken);
+            RowPage taken = retyping.of(handle.input().rows(page, fetchers));
+            lane.add(taken);
             rows += taken.size();
             return usedInput();
-        }
-
-        private Page withoutPassedOver(Page page) {
-            if (handle.passedOver().isEmpty()) {
-                return page;
-            }
-            RowPage all = retyping.of(handle.input().rows(page, fetchers));
-            long[] hashes = RowHashes.ofEach(all);
-            int[] kept = IntStream.range(0, hashes.length)
-                    .filter(row -> !handle.passedOver().contains(hashes[row])
-                            || !numbering.orElseThrow().matters(all, row))
-                    .toArray();
-            return kept.length == hashes.length ? page : page.getPositions(kept, 0, kept.length);
         }
 
         private TableFunctionProcessorState finish() {

@@ -6,8 +6,6 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.TableFunction;
-import dev.weft.training.encoding.ColumnSpelling;
-import dev.weft.training.input.scan.RepeatedHashes.Buckets;
 import dev.weft.training.input.scan.SourceScan;
 import io.trino.spi.TrinoException;
 import io.trino.spi.function.table.Argument;
@@ -19,16 +17,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/**
- * One query of a scan. Its functions are given the scan's id and some rows, and look the rest up while the query is analysed.
- *
- * @param numbered whether the query has just the rows in the buckets whose numbers matter, each with its number, or else all but those
- */
-record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
+/** One query of a scan. Its function is given the scan's id and some rows, and looks the rest up while the query is analysed. */
+record ScanStep(SourceScan scan) {
     static final String INPUT = "INPUT";
-
-    /** The usual name of {@link #copyColumn}. */
-    static final String COPY = "$copy";
 
     private static final String SCAN = "SCAN";
 
@@ -53,18 +44,6 @@ record ScanStep(SourceScan scan, Buckets repeated, boolean numbered) {
 
     InputColumns input(Map<String, Argument> arguments, List<String> columns) {
         return UserErrors.reported(() -> InputColumns.select((TableArgument) arguments.get(INPUT), columns));
-    }
-
-    /** The column that numbers the copies of each row from 0. */
-    String copyColumn() {
-        return unusedName(COPY);
-    }
-
-    /** A name for a column that is added to the source's own, whatever those are called. */
-    String unusedName(String wanted) {
-        return scan.task().columns().stream().anyMatch(ColumnSpelling.matching(wanted))
-                ? unusedName(wanted + "$")
-                : wanted;
     }
 
     /** The table that one of the functions makes of a query's rows. */

@@ -97,11 +97,6 @@ final class SourceDatabase implements SourceEngine {
     }
 
     @Override
-    public double heldBytesMax() {
-        return queries.engine().heldBytesMax();
-    }
-
-    @Override
     public Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
         return scans.scan(source, scan, part);
     }

@@ -67,11 +67,10 @@ final class SourceScans {
     }
 
     Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
-        var step = new ScanStep(scan, part.repeated(), part.numbered());
+        var step = new ScanStep(scan);
         SourceCut cut = part.cut();
         String slice = cut.slices().get(part.slice());
-        String sql = "SELECT * FROM "
-                + step.call(ScanFunction.NAME, part.numbered() ? RepeatsFunction.numbered(step, slice) : slice);
+        String sql = "SELECT * FROM " + step.call(ScanFunction.NAME, slice);
         Optional<FileShare> share = Optional.of(
                         new FileShare(cut.tables(), part.fromShare(), part.toShare(), cut.shares()))
                 .filter(some -> some.to() - some.from() < some.shares());
@@ -88,7 +87,7 @@ final class SourceScans {
 
     /**
      * The columns that a scan reads, in a form in which a query around them can name each, and changes no tie. A column that a table
-     * has gained since the model was created is left out, so it breaks no tie, and all copies of a row are in one slice.
+     * has gained since the model was created is left out, so it breaks no tie.
      */
     private String sealed(FrozenQuery source, SourceScan.Task task) {
         List<SourceColumn> all = queries.columns(source);

@@ -20,7 +20,6 @@ import io.trino.sql.planner.plan.OffsetNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SortNode;
-import io.trino.sql.planner.plan.TableFunctionProcessorNode;
 import io.trino.sql.planner.plan.TopNNode;
 import io.trino.sql.planner.plan.TopNRankingNode;
 import io.trino.sql.planner.plan.WindowFrameType;
@@ -41,9 +40,6 @@ import java.util.Set;
  * UnsealSources}. See also {@link NumberLaterSymbolsApart}.
  */
 record BreakTies() implements PlanOptimizer {
-    /** The function whose rows a scan numbers by a key that only copies share. */
-    static final String KEYED_COPIES = "feed_repeats";
-
     static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
     private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead");
     private static final Set<String> BY_POSITION_IN_FRAME = Set.of("first_value", "last_value", "nth_value");
@@ -64,7 +60,7 @@ record BreakTies() implements PlanOptimizer {
             case LimitNode limit when !limit.isWithTies() && !isOrdered(limit) -> throw unordered("LIMIT");
             case OffsetNode offset when !isOrdered(offset) -> throw unordered("OFFSET");
             case DistinctLimitNode _ -> throw unordered("LIMIT");
-            case WindowNode window when !numbersCopies(window) -> total(window, context.idAllocator());
+            case WindowNode window -> total(window, context.idAllocator());
             case TopNRankingNode nearest
             when nearest.getRankingType() == ROW_NUMBER ->
                 reordered(
@@ -136,12 +132,6 @@ record BreakTies() implements PlanOptimizer {
                 ranking.getRankingSymbol(),
                 ranking.getMaxRankingPerPartition(),
                 ranking.isPartial());
-    }
-
-    /** Such a window needs no order, since its tied rows are the same. Without one it holds only their keys. */
-    static boolean numbersCopies(WindowNode window) {
-        return belowProjections(window.getSource()) instanceof TableFunctionProcessorNode function
-                && function.getName().equals(KEYED_COPIES);
     }
 
     static boolean seesPositions(WindowNode.Function function) {

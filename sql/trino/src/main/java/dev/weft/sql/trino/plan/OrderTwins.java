@@ -47,8 +47,7 @@ record OrderTwins(Twins twins) implements PlanOptimizer {
                     yield new SortNode(sort.getId(), extra.source(), order, sort.isPartial());
                 }
                 case WindowNode window
-                when !BreakTies.numbersCopies(window)
-                        && window.getWindowFunctions().values().stream().anyMatch(BreakTies::seesPositions) -> {
+                when window.getWindowFunctions().values().stream().anyMatch(BreakTies::seesPositions) -> {
                     var specification = new DataOrganizationSpecification(
                             window.getPartitionBy(), refine(window.getOrderingScheme(), columns, extra));
                     yield new WindowNode(

@@ -14,7 +14,7 @@ import java.util.Set;
 /** Refuses whatever may give other rows when it is run again on the same tables. */
 record RefuseNondeterminism() implements PlanOptimizer {
     private static final Set<String> REPEATABLE_TABLE_FUNCTIONS =
-            Set.of("feed_scan", BreakTies.KEYED_COPIES, UnsealSources.SEAL, "sequence", "exclude_columns");
+            Set.of("feed_scan", UnsealSources.SEAL, "sequence", "exclude_columns");
 
     /**
      * The function behind {@code TRY}, which is allowed. Trino calls it nondeterministic only to keep its optimizer

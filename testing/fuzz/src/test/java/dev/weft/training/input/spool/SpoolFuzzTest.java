@@ -10,6 +10,7 @@ import dev.weft.tensor.Span;
 import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.SegmentRange;
 import dev.weft.training.input.order.Shuffle;
+import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.ByteSink;
 import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.KeyCounts;
@@ -62,7 +63,7 @@ final class SpoolFuzzTest {
             List.of(1.0, 2.0),
             1.5,
             Portions.WHOLE_ROWS,
-            false);
+            Blend.uniform(ROWS));
 
     @Test
     void records() throws Exception {
@@ -88,10 +89,10 @@ final class SpoolFuzzTest {
                     SpoolIndex.FORMAT,
                     SourceScan.Payload.EXAMPLE,
                     SHAPE,
-                    new Shuffle(7, 1),
-                    new SegmentRange(0, 2),
+                    List.of(new SpoolIndex.Part(
+                            new Window(new Shuffle(7, 1), new SegmentRange(0, 2)), 0, new long[] {0, ROWS, ROWS})),
+                    new Coverage(0, Coverage.ENDLESS),
                     ROWS,
-                    new long[] {0, ROWS, ROWS},
                     List.of(piece),
                     Optional.empty());
             Matrix into = Matrix.zeros(1, SHAPE.examples().width());
@@ -100,11 +101,11 @@ final class SpoolFuzzTest {
                     .run(input -> {
                         SpoolIndex index = Json.read(input, SpoolIndex.class);
                         SpoolIndex.Stretch stretch =
-                                index.stretchAt(index.shape().start(index.firstIteration()));
+                                index.stretchAt(0, index.shape().start(index.firstIteration()));
                         // A reference to another file would only make the store look for it.
                         if (index.pieces().stream().map(SpoolPiece::file).allMatch(stored.file()::equals)) {
                             try (Segment segment = Segment.load(
-                                    stored.store(), directory, index, stretch.slot(), KeyCounts.empty(List.of()))) {
+                                    stored.store(), directory, index, stretch, KeyCounts.empty(List.of()))) {
                                 Arrays.stream(segment.order(stretch))
                                         .forEach(record -> copy(segment.records(), record, into));
                             }
@@ -115,7 +116,7 @@ final class SpoolFuzzTest {
 
     private static void copy(SpoolRecords records, int record, Matrix into) {
         for (BatchPart part : BatchPart.values()) {
-            SHAPE.filler(part, Span.of(into.cols()), into).fill(0, records.open(record), 0);
+            SHAPE.filler(part, Span.of(into.cols()), 7, into).fill(0, records.open(record), 0);
         }
     }
 

@@ -83,7 +83,7 @@ public final class Retyping {
     public RowPage of(RowPage rows) {
         Map<Integer, IntToLongFunction> hashes = new HashMap<>();
         changes.forEach((position, change) -> hashes.put(position, row -> change.hash(rows.column(position), row)));
-        return new RowPage(rows.size(), rows.columns(), rows.copyNumbers(), hashes);
+        return new RowPage(rows.size(), rows.columns(), hashes);
     }
 
     private static String hashedLike(String type) {

@@ -1,0 +1,168 @@
+package dev.weft.training.input.scan;
+
+import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.Holdout;
+import dev.weft.training.source.FrozenQuery;
+import io.airlift.log.Logger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reads a source for all that a job needs of it: its counts, its examples and its held-out rows. It runs on a gateway. See journal/one-pass.md.
+ *
+ * <p>A copy's side, rank and segment follow from its number among the copies, which no node knows while it reads. So the scan takes every row for a
+ * first copy, and keeps its hash. The hashes are then counted. Only if that shows copies to be needed which the scan passed over, a second one gathers those.
+ */
+public final class Pass implements AutoCloseable {
+    private static final Logger LOG = Logger.get(Pass.class);
+
+    /** A record of a held-out row is about this many times as large as its example. */
+    private static final int STORED_BYTES_PER_BYTE = 4;
+
+    /** Takes what the nodes have made of the held-out rows. */
+    public interface HeldOutTaker {
+        /** @param counted how many rows of each class are held out */
+        void take(ScanResult scan, SourceScan.OfHeldOut task, long[] counted);
+    }
+
+    private final ScanRunner scans;
+    private final FrozenQuery source;
+    private final SourceScan.Draw draw;
+    private final ScanResult scan;
+    private final Dealing dealing;
+    private DrawResult result;
+    private Optional<SourceScan.OfHeldOut> heldOut;
+    private Tally tally;
+
+    private Pass(ScanRunner scans, FrozenQuery source, SourceScan.Draw draw, ScanResult scan) {
+        this.scans = scans;
+        this.source = source;
+        this.draw = draw;
+        this.scan = scan;
+        dealing = new Dealing(scans.node(), scan);
+        result = DrawResult.none(draw, draw.examples().keyCounters());
+        heldOut = draw.heldOut();
+        tally = Tally.none(draw);
+    }
+
+    /** Makes the first scan. */
+    public static Pass over(ScanRunner scans, FrozenQuery source, SourceScan.Draw draw) {
+        var pass = new Pass(scans, source, draw, scans.run(source, draw));
+        try {
+            pass.scan.forEachReport(DrawResult.class, (_, more) -> pass.result = pass.result.plus(more));
+            return pass;
+        } catch (RuntimeException e) {
+            pass.close();
+            throw e;
+        }
+    }
+
+    /** Makes a whole pass that spools nothing, over a model's held-out or training source. */
+    public static DrawCounts withoutExamples(
+            ScanRunner scans,
+            FrozenQuery source,
+            Encoding encoding,
+            Optional<SourceScan.OfHeldOut> heldOut,
+            HeldOutTaker taker) {
+        double growth =
+                encoding.storedRows() == 0 ? 1 : (double) scans.engine().storedRows(source) / encoding.storedRows();
+        var draw = new SourceScan.Draw(
+                encoding,
+                heldOut.isPresent() ? SourceScan.Split.ALL : SourceScan.Split.NONE,
+                SourceScan.Examples.NONE,
+                heldOut,
+                Bucketing.bucketsOfHashes((long) (encoding.rows() * growth)),
+                false);
+        try (Pass pass = over(scans, source, draw);
+                OpenLease open = scans.store().openScratchLease("The repeated rows of a source")) {
+            pass.countCopies();
+            pass.finish(Long.MAX_VALUE, open.lease(), taker);
+            return pass.result.counts();
+        }
+    }
+
+    /** Its counts are corrected by each further step. */
+    public DrawResult result() {
+        return result;
+    }
+
+    /** Counts the copies of every row, and returns whether the training rows all differ. */
+    public boolean countCopies() {
+        if (heldOut.orElse(null) instanceof SourceScan.Hold hold
+                && hold.ofClasses().isEmpty()) {
+            double share = draw.encoding().holdout().map(Holdout::share).orElse(0.0);
+            long[] expected = result.heldOut().clone();
+            Arrays.setAll(expected, label -> expected[label] + Math.round(share * result.byCopy()[label]));
+            heldOut = Optional.of(hold.knowing(expected));
+        }
+        if (draw.hashBuckets() > 0) {
+            long rows =
+                    result.candidates().rows() + Arrays.stream(result.heldOut()).sum();
+            tally = dealing.tally(heldOut.map(draw::with).orElse(draw), rows);
+            result.counts().add(tally.correction());
+        }
+        return tally.repeated() == 0;
+    }
+
+    /**
+     * Has the held-out rows taken, and returns the pieces of the spool.
+     *
+     * @param gatheredBytesMax how much one scan may keep of repeated rows before they are dealt
+     */
+    public List<SealedPiece> finish(long gatheredBytesMax, Lease lease, HeldOutTaker taker) {
+        // Dealing corrects the counts further, but a sample must be the same with or without examples.
+        long[] counted = result.counts().heldOut().clone();
+        boolean gathersExamples = tally.strays() > 0;
+        Optional<SourceScan.OfHeldOut> again = heldOut.filter(_ -> tally.heldOutStrays() > 0);
+        heldOut.filter(_ -> again.isEmpty()).ifPresent(task -> taker.take(scan, task, counted));
+        ScanResult.Shelved drawn = scan.shelved(Shelves.Shelf.ROWS);
+        List<SealedPiece> pieces = new ArrayList<>();
+        if (!gathersExamples) {
+            pieces.addAll(
+                    tally.touching() == 0
+                            ? scan.seal(Shelves.Shelf.ROWS, drawn.holders(), lease)
+                            : dealing.deal(result.counts(), lease));
+        }
+        if (!gathersExamples && again.isEmpty()) {
+            return pieces;
+        }
+        List<StrayRows.Stored> strays = dealing.storeStrays(lease);
+        scan.close();
+        long recordBytes = (long) draw.encoding().typicalExampleBytes() + SpoolPiece.USUAL_HEADER_BYTES;
+        long bytes = gathersExamples ? Arrays.stream(drawn.bySlot()).sum() + tally.strayRecords() * recordBytes : 0;
+        int rounds = Math.clamp(Math.ceilDiv(bytes, gatheredBytesMax), 1, draw.hashBuckets());
+        int buckets = Bucketing.bucketsOfBytes(
+                Math.max(bytes / rounds, tally.heldOutStrays() * recordBytes * STORED_BYTES_PER_BYTE));
+        LOG.info(
+                "Sampling again: copies of %d different rows are needed; scans: %d",
+                Math.max(tally.strays(), tally.heldOutStrays()), rounds);
+
+        for (int round = 0; round < rounds; round++) {
+            int number = round;
+            Optional<SourceScan.OfHeldOut> task = again.filter(_ -> number == 0);
+            List<StrayRows.Stored> filters = strays.stream()
+                    .filter(filter -> task.isPresent() || filter.bucket() % rounds == number)
+                    .toList();
+            try (ScanResult second = scans.run(
+                    source, new SourceScan.Gather(draw, filters, gathersExamples, task, round, rounds, buckets))) {
+                second.forEachReport(Boolean.class, (_, _) -> {});
+                var dealers = new Dealing(scans.node(), second);
+                if (task.isPresent()) {
+                    dealers.handOnHeldOut(scans.columnsOf(source, draw.encoding()));
+                    taker.take(second, task.get(), counted);
+                }
+                pieces.addAll(dealers.deal(result.counts(), lease));
+            }
+        }
+        return pieces;
+    }
+
+    @Override
+    public void close() {
+        scan.close();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.weft.training.input.spool;
+
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.input.order.Mix;
+import dev.weft.training.input.order.Strata;
+import dev.weft.training.source.DrawnRows;
+import dev.weft.training.source.FeedSpec;
+import dev.weft.training.source.Thinning;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * How a job draws the classes of a source with certain figures.
+ *
+ * @param names of the classes that are apart
+ * @param examples in a pass of each stratum
+ * @param thinned is empty if all rows have the same chance
+ */
+@SuppressWarnings("ArrayRecordComponent") // They are never compared.
+record Blend(Strata strata, List<String> names, long[] examples, Mix mix, Optional<Thinned> thinned) {
+    /**
+     * What the examples of the thinned part of the order need, so that a model learns the source's own odds.
+     *
+     * @param logChances for each stratum, of its share of the weight in these batches, over that in the source
+     */
+    record Thinned(double meanWeight, List<Double> logChances) {}
+
+    /** @param deciding the weights of the classes, by which their chances are chosen */
+    static Blend of(FeedSpec spec, double[] deciding, SourceFigures figures) {
+        Thinning thinning = spec.thinning();
+        if (!(spec.encoding().target().orElse(null) instanceof PredictionTarget.Classes classes)) {
+            return uniform(figures.allExamples());
+        }
+        SortedMap<Integer, Double> byClass = thinning.chances().of(classes, deciding);
+        if (byClass.isEmpty() || figures.allExamples() == 0) {
+            return uniform(figures.allExamples());
+        }
+        var strata = new Strata(List.copyOf(byClass.keySet()));
+        List<String> names = strata.apart().stream().map(classes.values()::get).toList();
+        double[] chances = DoubleStream.concat(
+                        DoubleStream.of(1), byClass.values().stream().mapToDouble(Double::doubleValue))
+                .toArray();
+        long[] examples = strata.sums(figures.examples());
+        double[] weights = strata.sums(figures.weights());
+        double keptWeight = IntStream.range(0, chances.length)
+                .mapToDouble(at -> chances[at] * weights[at])
+                .sum();
+        double keptExamples = IntStream.range(0, chances.length)
+                .mapToDouble(at -> chances[at] * examples[at])
+                .sum();
+        double meanChance = keptWeight / Arrays.stream(weights).sum();
+        List<Double> logChances = Arrays.stream(chances)
+                .mapToObj(chance -> StrictMath.log(chance / meanChance))
+                .toList();
+        Optional<long[]> drawn = thinning.drawn()
+                .map(rows -> LongStream.concat(
+                                LongStream.of(rows.ofOthers()),
+                                names.stream()
+                                        .mapToLong(name -> rows.ofClasses().getOrDefault(name, 0L)))
+                        .toArray());
+        return new Blend(
+                strata,
+                names,
+                examples,
+                Mix.of(examples, chances, thinning.position(), drawn),
+                Optional.of(new Thinned(keptWeight / keptExamples, logChances)));
+    }
+
+    static Blend uniform(long examples) {
+        return new Blend(Strata.ONE, List.of(), new long[] {examples}, Mix.OF_ONE_STRATUM, Optional.empty());
+    }
+
+    long allExamples() {
+        return Arrays.stream(examples).sum();
+    }
+
+    /** Is present if the example at a position was drawn with unequal chances. */
+    Optional<Thinned> thinnedAt(long position) {
+        return position < mix.thinnedUntil() ? thinned : Optional.empty();
+    }
+
+    /** The first position at which a row may have been fed before. */
+    long firstRepeat() {
+        return mix.firstWhere((stratum, given) -> examples[stratum] > 0 && given >= examples[stratum]);
+    }
+
+    /** Is empty if all rows have the same chance. */
+    Optional<DrawnRows> drawnBefore(long position) {
+        if (thinned.isEmpty()) {
+            return Optional.empty();
+        }
+        long[] counts = mix.drawnBefore(position);
+        SortedMap<String, Long> ofClasses = new TreeMap<>();
+        IntStream.range(0, names.size()).forEach(at -> ofClasses.put(names.get(at), counts[1 + at]));
+        return Optional.of(new DrawnRows(ofClasses, counts[0]));
+    }
+}
