@@ -36,7 +36,8 @@ public enum Activity {
             case Work.Compute _, Work.Aggregate _, Work.Transpose _, Work.ShiftColumns _, Work.Copy _ -> ELEMENTWISE;
             case Work.Orthogonalize _ -> ELEMENTWISE;
             case Work.AddSums _, Work.FinishSums _ -> ELEMENTWISE;
-            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> ELEMENTWISE;
+            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Predict _, Work.Await _ ->
+                ELEMENTWISE;
         };
     }
 }

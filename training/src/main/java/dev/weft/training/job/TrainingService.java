@@ -100,7 +100,7 @@ public final class TrainingService implements AutoCloseable {
         this.feeds = feeds;
         this.clusterPlanner = new ClusterPlanner(cluster.membership(), cluster.catalog());
         this.agents = cluster.self().computes()
-                ? Optional.of(new Agents(cluster, store, feeds, engine.get(), threads, memory))
+                ? Optional.of(new Agents(cluster, store, feeds, validator, engine.get(), threads, memory))
                 : Optional.empty();
         this.drivers = cluster.self().gateway()
                 ? Optional.of(new Drivers(cluster, store, feeds, validator, clusterPlanner))

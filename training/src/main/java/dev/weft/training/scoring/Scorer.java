@@ -138,6 +138,11 @@ public final class Scorer {
         }
     }
 
+    /** Whether even a few rows take so much memory that scoring them borrows it from the node. */
+    public boolean borrowsMemory() {
+        return forward(chunkRows).peakBytes() > PASS_BYTES_FREE;
+    }
+
     /** How many rows to score at a time: enough to keep every core busy, and otherwise little work with a small result. */
     public int sliceRows() {
         long wanted = Math.max(briefRows / chunkRows, 2L * threads.cores);
@@ -347,6 +352,11 @@ public final class Scorer {
         public SparseRows keys(int input, int rowCount) {
             return encoder.encodeKeys(input, page, rows, rowCount);
         }
+    }
+
+    /** Hands on rows of {@code PREDICT} that were computed elsewhere, as {@link #score} would have. */
+    public void report(Matrix result, Span rows, Predictions predictions) {
+        report(result, predictsLogits(), rows, predictions);
     }
 
     private void report(Matrix result, boolean ofLogits, Span chunk, Predictions predictions) {

@@ -15,6 +15,16 @@ public interface Validator {
         return this;
     }
 
+    /** The same, which has a job's nodes score the drawn rows whenever they can. That changes no bit. */
+    default Validator scoringOn(ScoringNodes nodes) {
+        return this;
+    }
+
+    /** This node's part in what such a validator orders. It runs on any node, and reads nothing yet. */
+    default ScoringNodes.Share shareOf(ScoringNodes.Order order) {
+        throw new UnsupportedOperationException("This validator gives no orders");
+    }
+
     /**
      * A bounded sample of a job's held-out rows, which depends on its recipe alone.
      *

@@ -16,12 +16,15 @@ import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.tensor.sparse.SparseWindow;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a dataflow: its counters, and the memory that is live. */
 public final class FrameExecution {
     final long number;
     final long firstIteration;
     final Dataflow flow;
+    /** What it belongs to, unless that is the iterations. */
+    final @Nullable Aside aside;
     /** For each operation, how many others it still waits for. The {@link ReadyQueue}'s lock guards it. */
     final int[] waits;
     /** The {@link ReadyQueue}'s lock guards this. */
@@ -45,6 +48,11 @@ public final class FrameExecution {
     private final SparseRows[] nonZeros;
 
     public FrameExecution(long number, long firstIteration, Dataflow flow, MemoryPool pool) {
+        this(number, firstIteration, flow, pool, null);
+    }
+
+    public FrameExecution(long number, long firstIteration, Dataflow flow, MemoryPool pool, @Nullable Aside aside) {
+        this.aside = aside;
         this.number = number;
         this.firstIteration = firstIteration;
         this.flow = flow;

@@ -29,14 +29,14 @@ public final class InputPacer {
 
     /** Returns whether the operation has been kept back, to come out of {@link #release}. */
     boolean holds(ReadyOperation readyOperation) {
-        return readyOperation.operation().entersBatch()
+        return readyOperation.entersBatch()
                 && !readyOperation.operation().firstSlice()
                 && spreadNanos >= SPREAD_NANOS_MIN
                 && held.add(readyOperation);
     }
 
     void started(ReadyOperation readyOperation) {
-        if (readyOperation.operation().entersBatch()) {
+        if (readyOperation.entersBatch()) {
             startedAt.putIfAbsent(readyOperation.iteration(), System.nanoTime());
         }
     }

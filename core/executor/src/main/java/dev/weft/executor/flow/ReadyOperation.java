@@ -38,11 +38,19 @@ public record ReadyOperation(FrameExecution pass, Operation operation) implement
         return pass.cells[operation.index()];
     }
 
+    private long due() {
+        return pass.aside == null ? iteration() : pass.aside.due;
+    }
+
+    boolean entersBatch() {
+        return pass.aside == null && operation.entersBatch();
+    }
+
     @Override
     public int compareTo(ReadyOperation other) {
         int order = Integer.compare(operation.precedence(), other.operation.precedence());
         if (order == 0) {
-            order = Long.compare(iteration(), other.iteration());
+            order = Long.compare(due(), other.due());
         }
         if (order == 0) {
             order = Long.compare(pass.number, other.pass.number);

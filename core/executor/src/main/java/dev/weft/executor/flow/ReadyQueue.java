@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.PriorityQueue;
@@ -154,9 +155,15 @@ public final class ReadyQueue {
                     .map(operation -> new ReadyOperation(frameExecution, operation))
                     .toList();
             waited();
-            connectSlots(frameExecution, operations);
+            if (frameExecution.aside == null) {
+                connectSlots(frameExecution, operations);
+                operations.forEach(readyOperation -> iteration(readyOperation.iteration()).operations++);
+                plannedBefore = frameExecution.firstIteration
+                        + frameExecution.flow.frame().completes();
+            } else {
+                frameExecution.aside.operations = operations.size();
+            }
             for (ReadyOperation readyOperation : operations) {
-                iteration(readyOperation.iteration()).operations++;
                 if (frameExecution.waits[readyOperation.operation().index()] == 0) {
                     offer(readyOperation);
                 }
@@ -166,10 +173,34 @@ public final class ReadyQueue {
                     .getOrDefault(frameExecution.number, List.of())
                     .forEach(message -> deliver(frameExecution, message));
             earlyMessages.remove(frameExecution.number);
-            plannedBefore =
-                    frameExecution.firstIteration + frameExecution.flow.frame().completes();
             advance();
         });
+    }
+
+    public Aside openAside() {
+        lock.lock();
+        try {
+            return new Aside(oldest + Aside.ITERATIONS_YIELDED, lock.newCondition());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Blocks until there is an operation for the thread of an aside, or this node's part of its frame is done. */
+    public Optional<ReadyOperation> nextAside(FrameExecution frameExecution) throws InterruptedException {
+        Aside aside = Objects.requireNonNull(frameExecution.aside);
+        lock.lockInterruptibly();
+        try {
+            while (aside.ownWork.isEmpty() && aside.operations > 0) {
+                aside.changed.await();
+            }
+            if (aside.operations == 0) {
+                passes.remove(frameExecution.number);
+            }
+            return Optional.ofNullable(aside.ownWork.poll());
+        } finally {
+            lock.unlock();
+        }
     }
 
     public void deliver(BlockMessage message) {
@@ -272,9 +303,10 @@ public final class ReadyQueue {
 
     private void finish(ReadyOperation readyOperation, CriticalPath path) {
         cause = path;
-        if (readyOperation.work() instanceof Work.Import) {
+        Aside aside = readyOperation.pass().aside;
+        if (aside == null && readyOperation.work() instanceof Work.Import) {
             readyOperation.cell().unclaim();
-        } else if (readyOperation.work() instanceof Work.Fetch) {
+        } else if (aside == null && readyOperation.work() instanceof Work.Fetch) {
             iteration(readyOperation.iteration()).fetches--;
             hasHadInput = true;
             measureInputWait();
@@ -285,8 +317,10 @@ public final class ReadyQueue {
         for (Operation admitted : readyOperation.pass().window.finish(readyOperation.operation())) {
             offer(new ReadyOperation(readyOperation.pass(), admitted));
         }
-        if (--iteration(readyOperation.iteration()).operations == 0) {
+        if (aside == null && --iteration(readyOperation.iteration()).operations == 0) {
             advance();
+        } else if (aside != null && --aside.operations == 0) {
+            aside.changed.signal();
         }
     }
 
@@ -387,7 +421,11 @@ public final class ReadyQueue {
 
     private void enqueue(ReadyOperation readyOperation) {
         Work work = readyOperation.work();
-        if (!mayRun(readyOperation.iteration())) {
+        Aside aside = readyOperation.pass().aside;
+        if (aside != null && Aside.isOwn(work)) {
+            aside.ownWork.add(readyOperation);
+            aside.changed.signal();
+        } else if (aside == null && !mayRun(readyOperation.iteration())) {
             iteration(readyOperation.iteration()).early.add(readyOperation);
         } else if (work instanceof Work.Fetch || work instanceof Work.RequestVectors) {
             feeding.add(readyOperation);
@@ -421,9 +459,10 @@ public final class ReadyQueue {
             early.clear();
         }
         passes.values()
-                .removeIf(frameExecution -> frameExecution.firstIteration
-                                + frameExecution.flow.frame().completes()
-                        < oldest);
+                .removeIf(frameExecution -> frameExecution.aside == null
+                        && frameExecution.firstIteration
+                                        + frameExecution.flow.frame().completes()
+                                < oldest);
         measureInputWait();
         progressed.signalAll();
     }

@@ -225,6 +225,7 @@ final class ComputeThread {
                         new ReadyQueue.Kept(
                                 slot, first.rect(), frameExecution.held(first).share()));
             }
+            case Work.Predict _ -> throw new IllegalStateException("A forward pass reports on its own thread");
             case Work.ReportLoss _ ->
                 readyQueue.setLoss(
                         readyOperation.iteration(), read(frameExecution, first).get(0, 0));

@@ -1,10 +1,13 @@
 package dev.weft.executor.run;
 
+import com.google.common.base.Suppliers;
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.PeerConnection;
 import dev.weft.executor.Activity;
 import dev.weft.executor.BlockExecutor;
 import dev.weft.executor.CriticalPath;
+import dev.weft.executor.ForwardSpec;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunCallbacks;
@@ -21,8 +24,12 @@ import dev.weft.executor.keyed.KeyExchange;
 import dev.weft.executor.memory.MemoryPool;
 import dev.weft.executor.memory.PinnedBlocks;
 import dev.weft.executor.memory.PooledMatrix;
+import dev.weft.language.Program;
 import dev.weft.language.Slot;
+import dev.weft.planner.Planner;
+import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.schedule.ForwardSchedule;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.schedule.Schedule;
 import java.nio.file.Path;
@@ -30,11 +37,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -52,6 +64,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     private final ReadyQueue readyQueue;
     private final RunLinks links;
     private final KeyExchange keys;
+    private final Supplier<Frame> steady;
     private final RunMeter meter = new RunMeter();
     private final BlockingQueue<ReadyQueue.Finished> reports = new LinkedBlockingQueue<>();
 
@@ -65,6 +78,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     Run(RunSpec spec, RunCallbacks runCallbacks, Handshake handshake, Path scratch) {
         this.profile = meter.profile(spec.threads(), 0, RunProfile.Spills.NONE);
         this.spec = spec;
+        this.steady = Suppliers.memoize(() -> Planner.steadyIteration(spec.program()));
         this.runCallbacks = runCallbacks;
         this.pool = new MemoryPool(spec.memoryBytes(), spec.account(), scratch);
         this.threads = new RunThreads(pool, runCallbacks::failed);
@@ -101,6 +115,37 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
         }
         retiling.joining().ifPresent(joining -> links.admit(joining.before().nodeCount(), joining.newcomers()));
         retilings.put(retiling.from(), retiling);
+    }
+
+    @Override
+    public Optional<RuntimeException> predict(ForwardSpec order, ForwardSpec.Callbacks callbacks)
+            throws InterruptedException {
+        var outcome = new CompletableFuture<Optional<RuntimeException>>();
+        boolean started = threads.start("forward", -1, () -> {
+            try {
+                outcome.complete(forward(order, callbacks));
+            } finally {
+                outcome.cancel(false);
+            }
+        });
+        try {
+            if (started) {
+                return outcome.get();
+            }
+        } catch (CancellationException | ExecutionException _) {
+            // The run reports why.
+        }
+        throw new ClusterException("The run has stopped");
+    }
+
+    private Optional<RuntimeException> forward(ForwardSpec order, ForwardSpec.Callbacks callbacks)
+            throws InterruptedException {
+        Program program = order.program().get();
+        ForwardSchedule planned = runCallbacks.plan(() -> ForwardSchedule.of(
+                order.layout(), steady.get(), program, order.version(), order.rows(), node -> node == spec.self()));
+        links.prepare(planned.schedule());
+        Dataflow flow = runCallbacks.plan(() -> new Dataflow(planned.schedule(), planned.layout(), spec.threads()));
+        return new ForwardShare(order, callbacks, readyQueue, pool, threads).run(flow, planned.roundRows());
     }
 
     @Override

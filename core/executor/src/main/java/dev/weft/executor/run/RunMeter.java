@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 
-/** Accounts for a run's time and bytes, and keeps a trace of its latest operations. */
+/** Accounts for a run's time and bytes, and keeps a trace of its iterations' latest operations. */
 final class RunMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     /** How many events the trace keeps. A node of the largest jobs has about 9,000 in an iteration. */
@@ -79,15 +79,17 @@ final class RunMeter {
                 recomputedFlops += readyOperation.operation().task().origin().repeated()
                         ? readyOperation.operation().flops()
                         : 0;
-                addToTrace(new TraceEvent(
-                        thread,
-                        activity,
-                        readyOperation.iteration(),
-                        readyOperation.operation().rows().from(),
-                        readyOperation.operation().task().granularity() == Granularity.GROUP,
-                        startMicros + (changedAt - startNanos) / 1000,
-                        (int) (elapsed / 1000),
-                        Optional.empty()));
+                if (!ForwardShare.hasFrame(readyOperation.frame())) {
+                    addToTrace(new TraceEvent(
+                            thread,
+                            activity,
+                            readyOperation.iteration(),
+                            readyOperation.operation().rows().from(),
+                            readyOperation.operation().task().granularity() == Granularity.GROUP,
+                            startMicros + (changedAt - startNanos) / 1000,
+                            (int) (elapsed / 1000),
+                            Optional.empty()));
+                }
                 changedAt += elapsed;
                 readyOperation.setPath(readyOperation
                         .path()
@@ -140,6 +142,9 @@ final class RunMeter {
 
     /** Traces a message's departure or arrival, which has just ended. */
     synchronized void traceHop(Activity end, BlockMessage message, int peer, long begunNanos) {
+        if (ForwardShare.hasFrame(message.frame())) {
+            return;
+        }
         addToTrace(new TraceEvent(
                 TraceEvent.LINK,
                 end,

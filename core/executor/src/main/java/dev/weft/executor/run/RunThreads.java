@@ -32,6 +32,7 @@ final class RunThreads {
         if (stopped || !pool.enter()) {
             return false;
         }
+        started.removeIf(thread -> !thread.isAlive());
         started.add(Thread.ofPlatform().daemon().name("train-" + name).start(() -> {
             try {
                 duty.perform();

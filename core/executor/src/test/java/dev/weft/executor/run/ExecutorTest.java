@@ -1,8 +1,10 @@
 package dev.weft.executor.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.weft.cluster.base.ClusterException;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunProfile;
 import dev.weft.language.ExtraInputs;
@@ -468,6 +470,51 @@ final class ExecutorTest {
                 .isCloseTo(flopsOfOneThread, withinPercentage(0.1));
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aForwardPassOutlastsAnUnreadableInputEndsWithAKillAndHasTheSameBitsAfterIt(int seed) throws IOException {
+        Random random = new Random(seed * 2_750_159L);
+        Rehearsal rehearsal = new Rehearsal(network(130, 260), LAST_VERSION);
+        Layout layout = anyLayout(rehearsal.program, random, 4, 16);
+        ForwardRehearsal forward = rehearsal.forward(500);
+        rehearsal.meanwhile = runs -> {
+            forward.beforeReading = () -> {
+                throw new IllegalStateException("unreadable");
+            };
+            assertThatThrownBy(() -> forward.predict(runs, layout, 1)).hasMessage("unreadable");
+            forward.beforeReading = () -> {};
+            assertThat(forward.predict(runs, layout, 2)).isEqualTo(forward.expected);
+        };
+        assertThat(rehearsal.run(layout, -1, 2)).isEqualTo(rehearsal.expected(-1));
+
+        rehearsal.meanwhile = runs -> {
+            // As after any fault, the driver then closes the other runs.
+            forward.beforeReading = () -> runs.forEach(Run::close);
+            forward.predict(runs, layout, 1);
+        };
+        assertThatThrownBy(() -> rehearsal.run(layout, 2, 2)).hasCauseInstanceOf(ClusterException.class);
+
+        Layout after = anyLayout(rehearsal.program, random, 3, 16);
+        rehearsal.predictMeanwhile(500, List.of(after));
+        assertThat(rehearsal.run(after, 2, 1)).isEqualTo(rehearsal.expected(2));
+    }
+
+    /** A published version may be from before a widening, so that the layout has no place for its weights. */
+    @Test
+    void aVersionOfAnotherProgramIsPredictedOnTheSameNodes() throws IOException {
+        Rehearsal rehearsal = new Rehearsal(network(260, 260), 2);
+        Layout layout = anyLayout(rehearsal.program, new Random(1), 4, 7);
+        ForwardRehearsal earlier = new Rehearsal(Precision.INT8.applyTo(network(600, 700)), 1).forward(300);
+        rehearsal.meanwhile =
+                runs -> assertThat(earlier.predict(runs, layout, 1)).isEqualTo(earlier.expected);
+        assertThat(rehearsal.run(layout, -1, 2)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    private static Program network(Integer... hidden) {
+        var options = new Options(Task.CLASSIFICATION, List.of(hidden), Activation.RELU, Optimizer.ADAM, 0, 0, false);
+        return bind(StandardNetwork.text(options), 64, 13, 5);
+    }
+
     static Rehearsal check(Program program, Random random) throws IOException {
         Rehearsal rehearsal = new Rehearsal(program, LAST_VERSION);
         for (long fromVersion : List.of(-1L, 1L + random.nextInt(3))) {
@@ -509,16 +556,18 @@ final class ExecutorTest {
         }
         Retiling[] retilings = changes.toArray(Retiling[]::new);
         long fromVersion = random.nextInt(-1, 2);
+        rehearsal.predictMeanwhile(
+                pick(joins, 1, 65, 777), List.of(changes.getFirst().layout(), unrelated));
         assertThat(rehearsal.run(first, fromVersion, pick(random, 1, 3), retilings))
                 .as("%s, then %s", first, List.of(retilings))
                 .isEqualTo(rehearsal.expected(fromVersion));
     }
 
-    private static Layout anyLayout(Program program, Random random) {
+    static Layout anyLayout(Program program, Random random) {
         return anyLayout(program, random, pick(random, 1, 2, 3, 4, 6, 8, 13), pick(random, 4, 7, 16, 128));
     }
 
-    private static Layout anyLayout(Program program, Random random, int nodes, int block) {
+    static Layout anyLayout(Program program, Random random, int nodes, int block) {
         List<Machine> machines = Stream.generate(() -> new Machine(random.nextDouble(1e11, 2e11), 1, 1L << 30))
                 .limit(nodes)
                 .toList();

@@ -1,5 +1,7 @@
 package dev.weft.executor.run;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.executor.FrozenVersion;
@@ -38,9 +40,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -53,7 +57,7 @@ final class Rehearsal {
     /** Fingerprints by version and slot, and losses by iteration. */
     record Outcome(Map<String, Long> fingerprints, Map<Long, Double> losses) {}
 
-    private final Program program;
+    final Program program;
     private final List<Map<Slot, Matrix>> versions = new ArrayList<>();
     private final Map<Long, Double> losses = new TreeMap<>();
     private final KeyedRehearsal keyed;
@@ -64,6 +68,9 @@ final class Rehearsal {
 
     /** Opens a run's account, given its node's budget. */
     LongFunction<NodeMemory.Account> accounts = budget -> new NodeMemory(budget).open(budget);
+
+    /** Runs while the nodes train. They are closed only when it has returned. */
+    Consumer<List<Run>> meanwhile = _ -> {};
 
     Rehearsal(Program program, int lastVersion) {
         this.program = program;
@@ -85,6 +92,22 @@ final class Rehearsal {
             outcome.result().ifPresent(loss -> losses.put(now, (double) loss.get(0, 0)));
             state = outcome.state();
             versions.add(state);
+        }
+    }
+
+    /** Predictions with the last version. */
+    ForwardRehearsal forward(int rows) {
+        return new ForwardRehearsal(program, versions.size() - 1, versions.getLast(), keyed.state(), rows);
+    }
+
+    /** Has the next runs predict beside their training, if the program can, once by each layout. */
+    void predictMeanwhile(int rows, List<Layout> layouts) {
+        if (program.scoring(0, rows).isPresent()) {
+            ForwardRehearsal forward = forward(rows);
+            meanwhile = runs -> IntStream.range(0, layouts.size())
+                    .forEach(number -> assertThat(forward.predict(runs, layouts.get(number), number))
+                            .as("predictions by %s", layouts.get(number))
+                            .isEqualTo(forward.expected));
         }
     }
 
@@ -166,6 +189,7 @@ final class Rehearsal {
             }
             runs.forEach(run ->
                     run.allow(last, LongStream.rangeClosed(0, last).boxed().toList()));
+            meanwhile.accept(runs);
             recorder.done.join();
             profiles = runs.stream().map(Run::profile).toList();
             return recorder.outcome;
@@ -193,7 +217,7 @@ final class Rehearsal {
                                         before.nodeCount(), retiling.layout().nodeCount()))));
     }
 
-    private static Matrix batch(Step step, long iteration, BatchPart part) {
+    static Matrix batch(Step step, long iteration, BatchPart part) {
         Rect whole = step.operators().stream()
                 .filter(operator -> operator instanceof Operator.Batch batch && batch.part() == part)
                 .map(Operator.Batch.class::cast)

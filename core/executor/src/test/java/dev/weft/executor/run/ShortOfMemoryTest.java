@@ -170,6 +170,7 @@ final class ShortOfMemoryTest {
         Layout layout = plan(program, geometry, threads, budget).layout();
         long fromVersion = pick(random, -1L, 1L);
         Rehearsal rehearsal = new Rehearsal(program, LAST_VERSION);
+        rehearsal.predictMeanwhile(150, List.of(layout));
         assertThat(rehearsal.run(layout, fromVersion, threads, _ -> budget, scratch))
                 .isEqualTo(rehearsal.expected(fromVersion));
         assertThat(scratch).isEmptyDirectory();

@@ -260,7 +260,7 @@ public final class Estimator {
             case Work.LookUp _, Work.Scatter _ -> KeyCosts.flopsAtTheBatch(task);
             case Work.Orthogonalize(int side) -> OrthogonalTiles.flopsPerElement(side) * written;
             case Work.RequestVectors _ -> 0;
-            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Await _ -> 0;
+            case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Predict _, Work.Await _ -> 0;
         };
     }
 

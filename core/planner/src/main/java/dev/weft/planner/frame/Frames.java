@@ -105,6 +105,11 @@ public final class Frames implements Iterator<Frame> {
         return new Frames(program, firstIteration, cutter);
     }
 
+    /** A scoring step as one frame. Its only result is the predictions. */
+    public static Frame ofScoring(Step step) {
+        return IterationFrames.of(step, false, 0).first();
+    }
+
     @Override
     public boolean hasNext() {
         return true;

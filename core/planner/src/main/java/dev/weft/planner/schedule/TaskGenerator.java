@@ -128,8 +128,9 @@ final class TaskGenerator {
 
     private void lower(Outlet outlet) {
         tasks.enter(taskPositions.after(outlet.operator(), outlet.iteration()));
+        boolean sliced = outlet.work() instanceof Work.Predict || outlet.work() instanceof Work.Await;
         for (Tile tile : outlet.tiles()) {
-            tasks.addReader(outlet.work(), tile.node(), new View(values[outlet.operator()], tile.rect(), false));
+            tasks.addReader(outlet.work(), tile.node(), new View(values[outlet.operator()], tile.rect(), sliced));
         }
     }
 

@@ -160,7 +160,8 @@ final class TaskList {
 
     void addReader(Work work, int node, View read) {
         if (wants(node)) {
-            tasks.add(new Task(work, node, taskPosition, Granularity.ONCE, Turns.ALL, List.of(read), Optional.empty()));
+            tasks.add(new Task(
+                    work, node, taskPosition, granularityOf(read), Turns.ALL, List.of(read), Optional.empty()));
         }
     }
 

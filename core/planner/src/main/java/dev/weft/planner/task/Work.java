@@ -120,4 +120,7 @@ public sealed interface Work {
     record Keep(Slot slot) implements Work {}
 
     record ReportLoss() implements Work {}
+
+    /** Hands over some whole rows of a forward pass's result. */
+    record Predict() implements Work {}
 }

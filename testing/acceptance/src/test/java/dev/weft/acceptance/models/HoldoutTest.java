@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.harness.LocalCluster;
+import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The held-out split and early stopping, on a cluster where nothing fails. */
 final class HoldoutTest {
@@ -56,6 +60,40 @@ final class HoldoutTest {
                 .containsExactly(3L, 6L);
         assertThat(sql.doubleValue("SELECT holdout_loss FROM split.history WHERE iteration = 6"))
                 .isEqualTo((float) evaluated);
+    }
+
+    /** The second job ends between two checks, and compares its result with the first's on two sets of rows. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        hidden = ARRAY[520, 520], precision = 'int8'                |
+        hidden = ARRAY[32], embed = ARRAY['shop', 'tags']           |
+        hidden = ARRAY[], max_categories = 1000, batch_size = 2000  |
+        optimizer = 'adam' | USING RECURSIVE w[0] AS (random_blocks(feature_width, label_width)), z[i:1...] AS (matmul(features[i], w[i-1]) * (1 + 1e0 / i)), cost[i:1...] AS (mean(cross_entropy(z[i], labels[i]))) MINIMIZE cost[i] OVER w PREDICT z[i]""")
+    void aJobsOwnNodesFindTheLossThatEvaluateDoes(String options, String program) {
+        String name = "own_nodes_" + Integer.toHexString(options.hashCode());
+        String rows = """
+                CREATE OR REPLACE TABLE visits AS SELECT n AS id, sin(n) AS x, 'shop ' || CAST(n %% 300 AS varchar) AS shop,
+                    ARRAY['tag ' || CAST(n %% 7 AS varchar), 'tag ' || CAST(n %% 11 AS varchar)] AS tags, sin(n) + sin(n %% 300) > 0 AS y
+                FROM TABLE(sequence(1, %d)) t(n)""";
+        sql.execute(rows.formatted(4500));
+        sql.execute(
+                "CREATE MODEL %s WITH (label = 'y', id = 'id', holdout = 'id > 3000', validate_every = 20, %s) AS TABLE visits %s"
+                        .formatted(name, options, Objects.requireNonNullElse(program, "")));
+        for (int night = 1; night <= 2; night++) {
+            Map<String, Object> result = row(
+                    sql,
+                    "TRAIN MODEL %s FOR %d ITERATIONS WITH (nodes = %d)".formatted(name, 50 - 10 * night, 1 + night));
+            double evaluated = sql.doubleValue(
+                    "SELECT log_loss FROM TABLE(evaluate(model => '%s', version => %s, input => TABLE(SELECT * FROM visits WHERE id > 3000)))"
+                            .formatted(name, result.get("version")));
+            assertThat(((Number) result.get("holdout_loss")).floatValue()).isEqualTo((float) evaluated);
+            sql.execute(rows.formatted(4700));
+        }
+        String logs = LocalCluster.shared().nodes().stream().map(LocalNode::log).collect(Collectors.joining());
+        assertThat(logs.lines().filter(line -> line.contains("'" + name + "'")))
+                .anyMatch(line -> line.contains("scored its held-out rows"))
+                .noneMatch(line -> line.contains("dealt out"));
+        sql.execute("DROP MODEL " + name);
     }
 
     @Test

@@ -35,6 +35,8 @@ final class TrainingSimulationTest {
                 "publish",
                 "published job",
                 "withheld job",
+                "scored in the executor",
+                "scored elsewhere",
                 "restored best");
     }
 

@@ -1,8 +1,12 @@
 package dev.weft.training.input.holdout;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
@@ -12,6 +16,7 @@ import dev.weft.cluster.base.UnknownFormat;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.RemoteFailure;
+import dev.weft.language.ProgramException;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -22,8 +27,6 @@ import dev.weft.store.UnreadableFileException;
 import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
-import dev.weft.training.encoding.FeatureEncoder;
-import dev.weft.training.encoding.LabelEncoder;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
@@ -42,6 +45,7 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.LossGap;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.ScoringNodes;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.scoring.metrics.BestConstant;
 import dev.weft.training.scoring.metrics.Metrics;
@@ -51,15 +55,23 @@ import dev.weft.training.version.HolderCalls;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import io.airlift.log.Logger;
+import java.nio.ByteBuffer;
+import java.nio.DoubleBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** Draws held-out rows into files of the store, and deals the files out to the nodes to be scored. */
@@ -72,10 +84,10 @@ public final class ClusterValidator implements Validator {
     /** Nodes say nothing until a file is done, and a large model's files all take about as long. Until then, that counts as progress. */
     private static final Duration USUAL_SILENCE_MAX = Duration.ofMinutes(2);
 
-    private static final Endpoint<Scoring, Total> SCORE = new Endpoint<>("holdout.score", Scoring.class, Total.class);
+    /** A job's end asks for two versions on two sets of rows. */
+    private static final int REMEMBERED_MAX = 6;
 
-    private static final Endpoint<Comparison, LossGap> COMPARE =
-            new Endpoint<>("holdout.compare", Comparison.class, LossGap.class);
+    private static final Endpoint<Scoring, byte[]> SCORE = new Endpoint<>("holdout.score", Scoring.class, byte[].class);
 
     /**
      * The payload of the manifest that lists the files of {@link StoredRows}.
@@ -86,6 +98,12 @@ public final class ClusterValidator implements Validator {
             int format,
             List<SourceColumn> columns,
             @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<PredictionTarget.Classes> drawnBy) {
+        static Contents of(Manifest manifest) {
+            Contents contents = Json.read(manifest.payload(), Contents.class);
+            UnknownFormat.check("This set of held-out rows", contents.format, FORMAT);
+            return contents;
+        }
+
         /** No feature finds a column that has no name. */
         Contents without(List<String> features) {
             return new Contents(
@@ -101,10 +119,13 @@ public final class ClusterValidator implements Validator {
 
     record Scoring(Scorers.Subject subject, Contents contents, FileRef file) {}
 
-    record Comparison(Scoring scoring, Optional<Scorers.Subject> rival) {}
+    /** @param counts how many of the rows each file has */
+    private record Labels(List<Integer> counts, double[] values, double[] weights) {}
 
-    /** The sum of some rows' losses, each multiplied by its row's weight, and the sum of those weights. */
-    record Total(ExactSum losses, ExactSum weights) {}
+    private record Labelled(Model model, FileRef rows) {}
+
+    /** A version has another manifest once it is committed, but the same fingerprint. */
+    private record Scored(Labelled labelled, long version, String fingerprint, List<String> without) {}
 
     private final ClusterNode node;
     private final Store store;
@@ -114,6 +135,12 @@ public final class ClusterValidator implements Validator {
     private final ClusterFeeds feeds;
     private final ScanRunner scans;
     private final Drawings drawings;
+    private final ScoringNodes jobNodes;
+
+    /** Only a job's own validator remembers anything. */
+    private final Cache<Labelled, Labels> knownLabels;
+
+    private final Cache<Scored, double[]> knownLosses;
 
     public ClusterValidator(ClusterNode node, Store store, Scorers scorers, ClusterFeeds feeds) {
         this.node = node;
@@ -123,12 +150,14 @@ public final class ClusterValidator implements Validator {
         this.feeds = feeds;
         this.scans = feeds.scans();
         this.drawings = Drawings.NONE;
+        this.jobNodes = ScoringNodes.NONE;
+        this.knownLabels = CacheBuilder.newBuilder().maximumSize(0).build();
+        this.knownLosses = CacheBuilder.newBuilder().maximumSize(0).build();
         this.dealer = new CheckDealer(node.membership());
         node.rpc().handle(SCORE, scoring -> onOwnThreads(() -> scoreHere(scoring)));
-        node.rpc().handle(COMPARE, comparison -> onOwnThreads(() -> compareHere(comparison)));
     }
 
-    private ClusterValidator(ClusterValidator shared, Drawings drawings) {
+    private ClusterValidator(ClusterValidator shared, Drawings drawings, ScoringNodes jobNodes) {
         node = shared.node;
         store = shared.store;
         scorers = shared.scorers;
@@ -137,11 +166,30 @@ public final class ClusterValidator implements Validator {
         scans = shared.scans;
         dealer = shared.dealer;
         this.drawings = drawings;
+        this.jobNodes = jobNodes;
+        knownLabels = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(REMEMBERED_MAX)
+                .build();
+        knownLosses = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(REMEMBERED_MAX)
+                .build();
     }
 
     @Override
     public Validator keepingIn(Drawings kept) {
-        return new ClusterValidator(this, kept);
+        return new ClusterValidator(this, kept, jobNodes);
+    }
+
+    @Override
+    public Validator scoringOn(ScoringNodes nodes) {
+        return new ClusterValidator(this, drawings, nodes);
+    }
+
+    @Override
+    public ScoringNodes.Share shareOf(ScoringNodes.Order order) {
+        return new HeldOutShare(store, scorers, order);
     }
 
     @Override
@@ -185,7 +233,7 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public boolean lackFeaturesOf(Model model, FileRef rows) {
-        return !FeaturesAtHand.lacking(model.encoding(store), contentsOf(store.readManifest(rows)).columns)
+        return !FeaturesAtHand.lacking(model.encoding(store), Contents.of(store.readManifest(rows)).columns)
                 .isEmpty();
     }
 
@@ -220,24 +268,20 @@ public final class ClusterValidator implements Validator {
     @Override
     public float lossWithColumnsOf(Model model, Version version, FileRef rows, FileRef others) {
         return lossWithout(
-                FeaturesAtHand.lacking(model.encoding(store), contentsOf(store.readManifest(others)).columns),
+                FeaturesAtHand.lacking(model.encoding(store), Contents.of(store.readManifest(others)).columns),
                 model,
                 version,
                 rows);
     }
 
     private float lossWithout(List<String> features, Model model, Version version, FileRef rows) {
-        Manifest manifest = store.readManifest(rows);
-        Contents contents = contentsOf(manifest).without(features);
-        var subject = new Scorers.Subject(model, version);
-        Stopwatch took = Stopwatch.createStarted();
-        List<Total> totals = scoreAll(manifest.children(), SCORE, file -> new Scoring(subject, contents, file));
-        LOG.info("Version %d of model '%s' scored its held-out rows in %s", version.number(), model.name(), took);
+        Labels labels = labelsOf(model, rows);
+        double[] each = losses(new Scorers.Subject(model, version), rows, labels, features);
         ExactSum losses = new ExactSum();
         ExactSum weights = new ExactSum();
-        for (Total total : totals) {
-            losses.add(total.losses);
-            weights.add(total.weights);
+        for (int row = 0; row < each.length; row++) {
+            losses.addProduct(each[row], labels.weights[row]);
+            weights.add(labels.weights[row]);
         }
         if (weights.value() == 0) {
             throw new FeedException("Every held-out row has a weight of 0, so there is no held-out loss");
@@ -247,21 +291,47 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public double errorOfLoss(Scorers.Subject subject, FileRef rows) {
-        return error(subject, Optional.empty(), rows);
+        return error(subject, rows, _ -> 0);
     }
 
     @Override
     public double errorOfGap(Scorers.Subject one, Scorers.Subject other, FileRef rows) {
-        return error(one, Optional.of(other), rows);
+        double[] ofRival = losses(other, rows, labelsOf(other.model(), rows), List.of());
+        return error(one, rows, row -> ofRival[row]);
     }
 
-    private double error(Scorers.Subject one, Optional<Scorers.Subject> other, FileRef rows) {
-        Manifest manifest = store.readManifest(rows);
-        Contents contents = contentsOf(manifest);
+    private double error(Scorers.Subject subject, FileRef rows, IntToDoubleFunction ofRival) {
+        Labels labels = labelsOf(subject.model(), rows);
+        double[] own = losses(subject, rows, labels, List.of());
         LossGap gap = LossGap.empty();
-        scoreAll(manifest.children(), COMPARE, file -> new Comparison(new Scoring(one, contents, file), other))
-                .forEach(gap::add);
+        for (int row = 0; row < own.length; row++) {
+            gap.add(own[row] - ofRival.applyAsDouble(row), labels.weights[row]);
+        }
         return gap.standardError();
+    }
+
+    /** Each row's loss, in the order of the files. */
+    private double[] losses(Scorers.Subject subject, FileRef rows, Labels labels, List<String> without) {
+        Version version = subject.version();
+        var key = new Scored(new Labelled(subject.model(), rows), version.number(), version.fingerprint(), without);
+        double[] losses = knownLosses.getIfPresent(key);
+        if (losses == null) {
+            Stopwatch took = Stopwatch.createStarted();
+            var order = new ScoringNodes.Order(subject, rows, labels.counts, without);
+            losses = new double[labels.values.length];
+            int scored = 0;
+            for (ScoringNodes.Piece piece : score(order)) {
+                DoubleBuffer some = ByteBuffer.wrap(piece.losses()).asDoubleBuffer();
+                scored += some.remaining();
+                some.get(losses, piece.first(), some.remaining());
+            }
+            checkState(scored == losses.length, "%s of %s rows were scored", scored, losses.length);
+            knownLosses.put(key, losses);
+            LOG.info(
+                    "Version %d of model '%s' scored its held-out rows in %s",
+                    version.number(), subject.model().name(), took);
+        }
+        return losses;
     }
 
     @Override
@@ -278,48 +348,96 @@ public final class ClusterValidator implements Validator {
         Encoding encoding = model.encoding(store);
         var best = new BestConstant(
                 encoding.target().orElseThrow(), model.options().quantile());
-        samples.forEach(rows -> addLabels(encoding, rows, best));
+        for (FileRef rows : samples) {
+            Labels labels = labelsOf(model, rows);
+            for (int row = 0; row < labels.values.length; row++) {
+                best.add(labels.values[row], labels.weights[row]);
+            }
+        }
         return best;
     }
 
-    private void addLabels(Encoding encoding, FileRef rows, BestConstant best) {
+    private Labels labelsOf(Model model, FileRef rows) {
+        var key = new Labelled(model, rows);
+        Labels labels = Optional.ofNullable(knownLabels.getIfPresent(key)).orElseGet(() -> readLabels(model, rows));
+        knownLabels.put(key, labels);
+        return labels;
+    }
+
+    private Labels readLabels(Model model, FileRef rows) {
         Manifest manifest = store.readManifest(rows);
-        Contents contents = contentsOf(manifest);
-        var labels = new WeightedLabels(encoding, contents.columns, contents.drawnBy);
+        Contents contents = Contents.of(manifest);
+        var labels = new WeightedLabels(model.encoding(store), contents.columns, contents.drawnBy);
+        List<Integer> counts = new ArrayList<>();
+        DoubleStream.Builder values = DoubleStream.builder();
+        DoubleStream.Builder weights = DoubleStream.builder();
         for (List<FileRef> files : Lists.partition(manifest.children(), FILES_READ_AT_ONCE)) {
-            FanOut.run(files, file -> {
-                StoredRows stored = StoredRows.read(contents.columns, store.readAll(file));
-                synchronized (best) {
-                    for (int row = 0; row < stored.page().size(); row++) {
-                        best.add(labels.label(stored, row), labels.weight(stored, row));
-                    }
+            Map<FileRef, byte[]> read = new ConcurrentHashMap<>();
+            FanOut.run(files, file -> read.put(file, store.readAll(file)));
+            for (FileRef file : files) {
+                StoredRows stored = StoredRows.read(contents.columns, Objects.requireNonNull(read.get(file)));
+                counts.add(stored.page().size());
+                for (int row = 0; row < stored.page().size(); row++) {
+                    values.add(labels.label(stored, row));
+                    weights.add(labels.weight(stored, row));
                 }
-            });
+            }
         }
+        return new Labels(counts, values.build().toArray(), weights.build().toArray());
     }
 
-    private static Contents contentsOf(Manifest manifest) {
-        Contents contents = Json.read(manifest.payload(), Contents.class);
-        UnknownFormat.check("This set of held-out rows", contents.format, FORMAT);
-        return contents;
-    }
-
-    private <Q, A> List<A> scoreAll(List<FileRef> files, Endpoint<Q, A> endpoint, Function<FileRef, Q> request) {
-        List<A> totals = new CopyOnWriteArrayList<>();
+    private List<ScoringNodes.Piece> score(ScoringNodes.Order order) {
         AtomicLong lastAnswer = new AtomicLong(node.clock().nanos());
         try (var _ = ProgressWatch.follow(() -> new ProgressWatch.Reading(
                 Math.min(node.clock().nanos(), lastAnswer.get() + USUAL_SILENCE_MAX.toNanos()),
                 "the nodes that score the held-out rows",
                 false))) {
-            dealer.deal(files, (scorer, file) -> {
-                totals.add(scoreOn(
-                        scorer,
-                        file,
-                        member -> node.rpc().call(member, endpoint, request.apply(file), SCORING_TIMEOUT)));
-                lastAnswer.set(node.clock().nanos());
-            });
+            return Optional.of(order)
+                    .filter(_ -> suitsTheExecutor(order.subject()))
+                    .flatMap(jobNodes::score)
+                    .orElseGet(() ->
+                            dealOut(order, () -> lastAnswer.set(node.clock().nanos())));
         }
-        return totals;
+    }
+
+    /**
+     * The executor would run a {@code PREDICT} that scoring refuses, such as one that mixes its rows. And the room for a very large one has
+     * been set aside outside the job's own memory.
+     */
+    private boolean suitsTheExecutor(Scorers.Subject subject) {
+        try {
+            Scorer scorer = scorers.of(subject);
+            return scorer.target().isPresent() && !scorer.borrowsMemory();
+        } catch (ModelException | ProgramException _) {
+            return false;
+        }
+    }
+
+    /** Has any nodes score the files, as they would a query's rows. Each must load the version for that. */
+    private List<ScoringNodes.Piece> dealOut(ScoringNodes.Order order, Runnable answered) {
+        Manifest manifest = store.readManifest(order.rows());
+        Contents contents = Contents.of(manifest).without(order.without());
+        Map<Integer, FileRef> byFirstRow = new TreeMap<>();
+        for (int file = 0, first = 0;
+                file < order.counts().size();
+                first += order.counts().get(file++)) {
+            byFirstRow.put(first, manifest.children().get(file));
+        }
+        LOG.info(
+                "The held-out rows of model '%s' are dealt out to be scored",
+                order.subject().model().name());
+        List<ScoringNodes.Piece> pieces = new CopyOnWriteArrayList<>();
+        dealer.deal(List.copyOf(byFirstRow.entrySet()), (scorer, file) -> {
+            var scoring = new Scoring(order.subject(), contents, file.getValue());
+            pieces.add(new ScoringNodes.Piece(
+                    file.getKey(),
+                    scoreOn(
+                            scorer,
+                            file.getValue(),
+                            member -> node.rpc().call(member, SCORE, scoring, SCORING_TIMEOUT))));
+            answered.run();
+        });
+        return pieces;
     }
 
     /** The file's holders stand in for a node that cannot be reached. */
@@ -346,53 +464,11 @@ public final class ClusterValidator implements Validator {
         }
     }
 
-    private Total scoreHere(Scoring scoring) {
-        StoredRows rows = StoredRows.read(scoring.contents.columns, store.readAll(scoring.file));
-        WeightedLabels labels = labelsFor(scoring.subject, scoring.contents);
-        double[] losses = losses(scoring.subject, scoring.contents, rows);
-        Total total = new Total(new ExactSum(), new ExactSum());
-        for (int row = 0; row < losses.length; row++) {
-            total.losses.addProduct(losses[row], labels.weight(rows, row));
-            total.weights.add(labels.weight(rows, row));
-        }
-        return total;
-    }
-
-    private LossGap compareHere(Comparison comparison) {
-        Scoring scoring = comparison.scoring;
-        StoredRows rows = StoredRows.read(scoring.contents.columns, store.readAll(scoring.file));
-        WeightedLabels labels = labelsFor(scoring.subject, scoring.contents);
-        double[] own = losses(scoring.subject, scoring.contents, rows);
-        double[] ofRival = comparison
-                .rival
-                .map(rival -> losses(rival, scoring.contents, rows))
-                .orElse(new double[own.length]);
-        LossGap gap = LossGap.empty();
-        for (int row = 0; row < own.length; row++) {
-            gap.add(own[row] - ofRival[row], labels.weight(rows, row));
-        }
-        return gap;
-    }
-
-    private WeightedLabels labelsFor(Scorers.Subject subject, Contents contents) {
-        return new WeightedLabels(scorers.of(subject).encoding(), contents.columns, contents.drawnBy);
-    }
-
-    private double[] losses(Scorers.Subject subject, Contents contents, StoredRows rows) {
-        Scorer scorer = scorers.of(subject);
-        PredictionTarget target = scorer.target().orElseThrow();
-        var labels = new LabelEncoder(scorer.encoding().target().orElseThrow(), contents.columns);
-        double quantile = subject.model().options().quantile();
-        double[] losses = new double[rows.page().size()];
-        var features = FeaturesAtHand.of(scorer.encoding(), contents.columns, rows.page());
-        scorer.score(new FeatureEncoder(scorer.encoding(), features.columns()), features.page(), (row, prediction) -> {
-            double label = labels.actual(rows.page(), row);
-            // A version from before a class was added gives that no probability.
-            losses[row] = label == LabelEncoder.UNKNOWN_CLASS
-                    ? Metrics.lossOf(target, quantile, 0, new double[1])
-                    : Metrics.lossOf(target, quantile, label, prediction);
-        });
-        return losses;
+    private byte[] scoreHere(Scoring scoring) {
+        double quantile = scoring.subject.model().options().quantile();
+        return new HeldOutFile(
+                        scorers.of(scoring.subject), quantile, scoring.contents.columns, store.readAll(scoring.file))
+                .losses();
     }
 
     @Override

@@ -3,8 +3,10 @@ package dev.weft.training.job.agent;
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.ForwardSpec;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunCallbacks;
@@ -13,6 +15,7 @@ import dev.weft.executor.ScratchException;
 import dev.weft.language.KeyedTable;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.language.Slot;
+import dev.weft.planner.layout.Layout;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;
@@ -22,12 +25,16 @@ import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.job.protocol.AttemptAssignment;
+import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.LeasedGrant;
 import dev.weft.training.job.protocol.NodeFailure;
 import dev.weft.training.job.protocol.NodeFailure.Kind;
 import dev.weft.training.job.protocol.NodeTrace;
 import dev.weft.training.job.protocol.Seating;
+import dev.weft.training.model.Model;
 import dev.weft.training.model.PlanningWatchdog;
+import dev.weft.training.scoring.ScoringNodes;
+import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.BlockShape;
 import dev.weft.training.version.VersionManifest;
 import io.airlift.log.Logger;
@@ -115,6 +122,24 @@ final class Agent implements RunCallbacks, AutoCloseable {
             seating = new Seating(retiling.layout(), nodes);
         }
         run.retile(retiling);
+    }
+
+    JobCalls.Scored score(JobCalls.Scoring scoring, Validator validator) throws InterruptedException {
+        ScoringNodes.Order order = Json.unpack(scoring.order(), ScoringNodes.Order.class);
+        ScoringNodes.Share share = validator.shareOf(order);
+        Model model = order.subject().model();
+        var forward = new ForwardSpec(
+                scoring.number(),
+                model::program,
+                order.subject().version().number(),
+                Json.unpack(scoring.layout(), Layout.class),
+                order.counts().stream().mapToInt(Integer::intValue).sum());
+        Optional<String> trouble = running().predict(forward, share).map(Agent::messageOf);
+        return new JobCalls.Scored(share.pieces(), trouble);
+    }
+
+    private synchronized BlockExecutor.Running running() {
+        return run;
     }
 
     Seating seating() {

@@ -27,6 +27,7 @@ import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.protocol.Seating;
 import dev.weft.training.model.PlanningWatchdog;
 import dev.weft.training.scoring.Scorer;
+import dev.weft.training.scoring.Validator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -72,7 +73,13 @@ public final class Agents implements AutoCloseable {
     private volatile NodeTrace lastTimeline = NodeTrace.NONE;
 
     public Agents(
-            ClusterNode cluster, Store store, Feeds feeds, BlockExecutor executor, int threads, NodeMemory memory) {
+            ClusterNode cluster,
+            Store store,
+            Feeds feeds,
+            Validator validator,
+            BlockExecutor executor,
+            int threads,
+            NodeMemory memory) {
         this.cluster = cluster;
         this.store = store;
         this.feeds = feeds;
@@ -95,6 +102,12 @@ public final class Agents implements AutoCloseable {
                         job -> new JobCalls.SeatingAnswer(
                                 Optional.ofNullable(seatings.get(job)).map(Supplier::get)));
         cluster.rpc().handle(JobCalls.GRANT, this::permit);
+        cluster.rpc()
+                .handle(
+                        JobCalls.SCORE,
+                        scoring -> agentOf(scoring.run())
+                                .orElseThrow(() -> new ClusterException("The node has lost its share of the job"))
+                                .score(scoring, validator));
         cluster.rpc().handle(JobCalls.TRACE, _ -> timeline());
         cluster.rpc().handle(JobCalls.MEASURE, coreSpeedProbe::sustainedFlops);
         cluster.rpc().handle(JobCalls.CLOSE, run -> {

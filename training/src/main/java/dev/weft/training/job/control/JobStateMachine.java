@@ -44,6 +44,7 @@ public final class JobStateMachine {
     private boolean handoverIsNear;
     private boolean samplingCancelled;
     private boolean checksSkipped;
+    private boolean nodesAreDone;
     private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
     private int standstillsInARow;
@@ -115,7 +116,10 @@ public final class JobStateMachine {
                     finish.failed(failure, now);
                 }
             }
-            case DriverEvent.Converged _ -> end(Optional.empty(), commands);
+            case DriverEvent.Converged _ -> {
+                nodesAreDone = phase instanceof Running(var attempt) && attempt.isWhole();
+                end(Optional.empty(), commands);
+            }
             case DriverEvent.FailedForGood(var reason) -> fail(reason, commands);
             case DriverEvent.Suspect(var cause, var reason) -> {
                 if (!(cause instanceof DriverEvent.InAttempt news) || isCurrent(news)) {
@@ -221,6 +225,7 @@ public final class JobStateMachine {
         if (attempt.isOver()) {
             boolean arrived = curfew.hasBegun(now) || attempt.committed() >= goal.version();
             if (!attempt.isRestoring() && (arrived || layoutOutdated.isEmpty())) {
+                nodesAreDone = attempt.isWhole();
                 end(Optional.empty(), commands);
             } else {
                 close(attempt, layoutOutdated.orElse("a committed version has been computed again"), now, commands);
@@ -292,6 +297,11 @@ public final class JobStateMachine {
         if (checksSkipped) {
             finish.giveUpJudging();
         }
+    }
+
+    /** Whether the job has ended with a commit on nodes that are well, so that they can score its result before they are closed. */
+    public boolean hasNodesToJudgeOn() {
+        return nodesAreDone && !checksSkipped;
     }
 
     /** Whether another driver could take over without computing an iteration again. */

@@ -3,6 +3,7 @@ package dev.weft.training.job.driver;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.SamplingTally;
@@ -59,12 +60,14 @@ final class Driver implements AutoCloseable {
     private final JobSampling sampling;
     private final AttemptOpener opener;
     private final JobEnder ender;
+    private final AttemptScoring scoring;
 
     /** All other commands that are under way. They are cancelled, and replaced, by each try to end the job. */
     private Errands errands = new Errands();
 
     private volatile Optional<AttemptLayout> latest = Optional.empty();
     private long latestAttempt;
+    private boolean endIsPrepared;
     private List<AttemptTimes> earlierTimes = List.of();
     private RunningAttempt running;
     private volatile long attempt;
@@ -101,8 +104,10 @@ final class Driver implements AutoCloseable {
         this.attendance = new Attendance(cluster.membership(), cluster.clock());
         this.setbacks = new Setbacks(job.id());
         this.sampling = new JobSampling(jobFeeds, activityWatch, setbacks);
-        this.opener = new AttemptOpener(cluster, store, validator, layoutController, job);
-        this.ender = new JobEnder(cluster, store, validator, layoutController, job);
+        this.scoring = new AttemptScoring(cluster, this::handle);
+        Validator onItsNodes = validator.scoringOn(scoring);
+        this.opener = new AttemptOpener(cluster, store, onItsNodes, layoutController, job);
+        this.ender = new JobEnder(cluster, store, onItsNodes, layoutController, job);
         noteEarlierStall();
     }
 
@@ -217,14 +222,17 @@ final class Driver implements AutoCloseable {
             case DriverCommand.Reconsider reconsider -> group.start(() -> reconsider(current, reconsider));
             case DriverCommand.Close(var _, var reason) -> {
                 LOG.info("Job %d closes attempt %d: %s", job.id(), attempt, reason);
-                closeAttempt();
+                if (!jobStateMachine.hasNodesToJudgeOn() || goal.validateEvery() == JobGoal.NONE) {
+                    closeAttempt();
+                }
             }
             case DriverCommand.Doubt(var node) -> cluster.membership().doubt(node);
             case DriverCommand.Accuse(var node, var deed) ->
                 cluster.membership().observations().accuse(node, deed);
             case DriverCommand.CancelSampling _ -> sampling.cancel();
             case DriverCommand.SkipChecks _ -> skippingChecks = true;
-            case DriverCommand.End(var error) -> end(error, (finisher, run) -> finisher.finish(run, error));
+            case DriverCommand.End(var error) ->
+                end(error, (finisher, run) -> finisher.finish(run, error, this::closeAttempt));
             case DriverCommand.EndUnjudged(var error) ->
                 end(error, (finisher, run) -> finisher.finishUnjudged(run, error));
         }
@@ -276,6 +284,7 @@ final class Driver implements AutoCloseable {
     }
 
     private DriverEvent commit(RunningAttempt current, DriverCommand.Commit commit) {
+        lendNodes(current, commit.version());
         current.committer()
                 .commit(
                         commit,
@@ -291,8 +300,24 @@ final class Driver implements AutoCloseable {
                     job.id(), commit.version());
             return new DriverEvent.Converged();
         }
+        current.committer().heldOutRows().ifPresent(rows -> prepareEnd(current, rows));
         return new DriverEvent.Committed(
                 commit.attempt(), commit.version(), current.committer().earliestStop(commit.version()));
+    }
+
+    private synchronized void prepareEnd(RunningAttempt current, FileRef rows) {
+        if (!endIsPrepared
+                && current.equals(running)
+                && current.resumePoint().restoring().isEmpty()) {
+            endIsPrepared = true;
+            errands.start(() -> ender.scorePublished(rows));
+        }
+    }
+
+    private synchronized void lendNodes(RunningAttempt current, long version) {
+        if (current.equals(running)) {
+            scoring.lend(current, version);
+        }
     }
 
     private DriverEvent writeLosses(RunningAttempt current, DriverCommand.WriteLosses write) {
@@ -343,6 +368,7 @@ final class Driver implements AutoCloseable {
 
     /** Closes this driver, unless it has to try again. If the job is then still active, it gets a new one. */
     private void end(Optional<String> error, BiFunction<JobFinisher, RunId, JobFinisher.Outcome> finish) {
+        scoring.endTraining();
         sampling.cancel();
         errands.cancel();
         errands = new Errands();
@@ -350,8 +376,12 @@ final class Driver implements AutoCloseable {
                 errands,
                 () -> {
                     ender.noteOnce(error, latest);
-                    if (ender.tryToEnd(attempt, finish)) {
-                        close();
+                    try {
+                        if (ender.tryToEnd(attempt, finish)) {
+                            close();
+                        }
+                    } finally {
+                        closeAttempt();
                     }
                     return new DriverEvent.NotEnded(Optional.empty(), false);
                 },
@@ -359,7 +389,8 @@ final class Driver implements AutoCloseable {
                         Optional.of(Setbacks.reasonOf(failure)), failure instanceof CatalogUnavailable));
     }
 
-    private void closeAttempt() {
+    private synchronized void closeAttempt() {
+        scoring.withdraw();
         if (running != null) {
             running.close();
             running = null;

@@ -1,6 +1,8 @@
 package dev.weft.training.job.driver;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.job.layout.AttemptLayout;
 import dev.weft.training.job.layout.LayoutController;
@@ -8,7 +10,9 @@ import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Validator;
+import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,6 +48,19 @@ final class JobEnder {
                 () -> LOG.info(
                         "Job %d of model '%s' ends", job.id(), job.terms().model()));
         lastLayout.ifPresent(layoutController::calibrate);
+    }
+
+    /** Scores the published version on the job's rows ahead of its end, for which the validator remembers that. */
+    void scorePublished(FileRef rows) {
+        Snapshot snapshot = cluster.catalog().latest();
+        Model model = job.recipe().orElseThrow().model();
+        try {
+            Versions.published(snapshot, model)
+                    .filter(version -> !job.trainsTrial() && !job.hasMade(version))
+                    .ifPresent(version -> validator.loss(Versions.definedFor(snapshot, model, version), version, rows));
+        } catch (RuntimeException e) {
+            LOG.debug(e, "Job %d leaves its published version to be scored at its end", job.id());
+        }
     }
 
     /** Returns whether the job's driver has nothing more to do. */

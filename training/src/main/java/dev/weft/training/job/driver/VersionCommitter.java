@@ -5,6 +5,7 @@ import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.CopyPlacement;
+import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.LostFileException;
 import dev.weft.store.Store;
@@ -187,6 +188,11 @@ final class VersionCommitter {
                 .filter(_ -> resumePoint.restoring().isEmpty())
                 .map(rules -> HoldoutTrend.earliestStop(trend, committed, unchecked.size(), rules))
                 .orElse(JobGoal.NONE);
+    }
+
+    /** Those that the job has drawn, once it has made a check. */
+    Optional<FileRef> heldOutRows() {
+        return heldOut.map(Version.HeldOut::rows);
     }
 
     /** Whether the last commit was the one at which training stops early. */

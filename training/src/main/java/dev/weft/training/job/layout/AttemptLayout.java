@@ -5,8 +5,10 @@ import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Scorer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One attempt as the {@link LayoutController} sees it: which node has which place, what speeds they have shown, and the
@@ -18,6 +20,8 @@ public final class AttemptLayout {
     final Balancer balancer;
     final SpeedObservations observations;
     private final IterationLog iterationLog;
+    private final Map<Integer, Long> firstIterationByNodes = new ConcurrentHashMap<>();
+    private NodeAssignment joined;
     private List<NodeProcessId> considered;
     private Optional<NodeAssignment> successor = Optional.empty();
     private Optional<NodeAssignment> admitted = Optional.empty();
@@ -34,6 +38,8 @@ public final class AttemptLayout {
         this.balancer = balancer;
         this.observations = new SpeedObservations(nodeAssignment);
         this.considered = considered;
+        this.joined = nodeAssignment;
+        firstIterationByNodes.put(nodeAssignment.workers().size(), fromVersion);
     }
 
     public NodeAssignment assignment() {
@@ -48,6 +54,16 @@ public final class AttemptLayout {
     /** Notes the first iteration of the nodes that the last review took in. */
     public void joinedAt(long iteration) {
         iterationLog.growTo(assignment().workers().size(), iteration - 1);
+        firstIterationByNodes.put(assignment().workers().size(), iteration);
+    }
+
+    /** The latest assignment that has no node which is yet to join at a version. */
+    public synchronized NodeAssignment assignmentAt(long version) {
+        NodeAssignment latest = assignment();
+        if (firstIterationByNodes.getOrDefault(latest.workers().size(), Long.MAX_VALUE) <= version) {
+            joined = latest;
+        }
+        return joined;
     }
 
     /** What was admitted, unless other nodes have joined since it was planned. */

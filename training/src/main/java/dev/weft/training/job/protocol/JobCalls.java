@@ -2,7 +2,9 @@ package dev.weft.training.job.protocol;
 
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.training.model.Model;
+import dev.weft.training.scoring.ScoringNodes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 public final class JobCalls {
@@ -35,6 +37,18 @@ public final class JobCalls {
     /** The driver gives an agent a grant. The answer is false if the agent does not have the run. */
     public static final Endpoint<LeasedGrant, Boolean> GRANT =
             new Endpoint<>("job.permit", LeasedGrant.class, Boolean.class);
+
+    /**
+     * @param number different for each order of the attempt
+     * @param layout packed like the order, since both go to every node
+     */
+    public record Scoring(RunId run, int number, byte[] layout, byte[] order) {}
+
+    /** @param trouble why the node could not read its part, so that no node's losses hold */
+    public record Scored(List<ScoringNodes.Piece> pieces, Optional<String> trouble) {}
+
+    /** The driver has all agents score rows together. */
+    public static final Endpoint<Scoring, Scored> SCORE = new Endpoint<>("job.score", Scoring.class, Scored.class);
 
     /** The driver tells an agent that the attempt is over. */
     public static final Endpoint<RunId, Void> CLOSE = new Endpoint<>("job.close", RunId.class, Void.class);

@@ -38,11 +38,16 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
         RIVAL_LOST
     }
 
+    public Outcome finish(RunId run, Optional<String> error) {
+        return finish(run, error, () -> {});
+    }
+
     /**
+     * @param judged is called once no more held-out rows are to be scored, so that the job's nodes are free before the next job can begin
      * @throws ClusterException if the cluster is in no state to judge the result, or to commit
      * @throws FencedException if the job has moved on
      */
-    public Outcome finish(RunId run, Optional<String> error) {
+    public Outcome finish(RunId run, Optional<String> error, Runnable judged) {
         Snapshot snapshot = cluster.catalog().snapshot();
         Job current = Jobs.current(snapshot, run);
         Model model = current.recipe().orElseThrow().model();
@@ -84,6 +89,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                                     Versions.latest(pin.snapshot(), model).orElseThrow(),
                                     open.lease())
                             .verdict();
+            judged.run();
             Snapshot now = cluster.catalog().snapshot();
             if (!Versions.latest(now, model).equals(Versions.latest(pin.snapshot(), model))
                     || !Tags.of(now, model)

@@ -15,6 +15,7 @@ import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.Searches;
 import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.ScoringNodes;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.TrainingRecipe;
@@ -115,6 +116,11 @@ final class SharedInputs implements AutoCloseable {
 
     /** A validator that uses the search's rows, where a job would draw its own. Those would be the same. */
     record SharedRows(Validator validator, Supplier<Optional<FileRef>> rows) implements Validator {
+        @Override
+        public Validator scoringOn(ScoringNodes nodes) {
+            return new SharedRows(validator.scoringOn(nodes), rows);
+        }
+
         @Override
         public FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease) {
             return validator.heldOutRows(

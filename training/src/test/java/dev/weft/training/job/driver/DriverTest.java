@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.testkit.MemoryCluster;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.scoring.Validator;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,8 @@ final class DriverTest {
             throw error;
         });
         try (ClusterNode node = new MemoryCluster().addNode();
-                Driver driver = new Driver(node, null, null, null, null, job)) {
+                Driver driver = new Driver(
+                        node, null, null, Reflection.newProxy(Validator.class, (proxy, _, _) -> proxy), null, job)) {
             assertThatThrownBy(() -> driver.handle(new DriverEvent.Tick(unreadable, Map.of())))
                     .isSameAs(error);
             assertThat(driver.isClosed()).isTrue();

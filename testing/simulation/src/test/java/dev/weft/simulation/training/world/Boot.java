@@ -25,6 +25,7 @@ import dev.weft.simulation.machine.SimulatedDisk;
 import dev.weft.simulation.machine.SimulatedProcess;
 import dev.weft.store.node.StoreNode;
 import dev.weft.training.job.TrainingService;
+import dev.weft.training.scoring.ScoringNodes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +78,7 @@ public final class Boot extends SimulatedProcess {
                 this,
                 store,
                 new ToyFeeds(world, store),
-                new ToyValidator(store),
+                new ToyValidator(store, ScoringNodes.NONE),
                 () -> new ToyEngine(world, this),
                 1,
                 new NodeMemory(TRAINING_BYTES));

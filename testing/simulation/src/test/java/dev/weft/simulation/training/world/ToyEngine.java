@@ -3,6 +3,7 @@ package dev.weft.simulation.training.world;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.executor.Activity;
 import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.ForwardSpec;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunCallbacks;
@@ -14,6 +15,7 @@ import dev.weft.planner.layout.Layout;
 import dev.weft.simulation.time.Scheduler;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -79,6 +82,24 @@ final class ToyEngine implements BlockExecutor {
                         spec.self() >= layout.nodeCount() || retiling.from() >= Retiling.earliestJoining(allowed),
                         "A node hears too late that others join");
                 gang.growTo(retiling.layout().nodeCount());
+            }
+        }
+
+        @Override
+        public Optional<RuntimeException> predict(ForwardSpec order, ForwardSpec.Callbacks callbacks) {
+            int nodes = order.layout().nodeCount();
+            world.check(nodes <= layout.nodeCount(), "Rows are scored on nodes that have not joined");
+            if (stopped || !awaitAll(-order.number(), nodes)) {
+                throw new ClusterException("The run has stopped");
+            }
+            try {
+                if (spec.self() == 0) {
+                    callbacks.readState(null, null, null);
+                    callbacks.predicted(Span.of(1), null);
+                }
+                return Optional.empty();
+            } catch (RuntimeException e) {
+                return Optional.of(e);
             }
         }
 
@@ -190,16 +211,19 @@ final class ToyEngine implements BlockExecutor {
                         "Nodes join before all the others know of them");
                 gang.handedOverAt(iteration).addAll(state);
             }
-            gang.begin(iteration);
-            if (gang.hasBegun(iteration, layout.nodeCount())) {
+            return awaitAll(iteration, layout.nodeCount());
+        }
+
+        /** @param work an iteration, or a negative number for a forward pass */
+        private boolean awaitAll(long work, int nodes) {
+            gang.begin(work);
+            if (gang.hasBegun(work, nodes)) {
                 world.scheduler.signal(gang);
             }
-            int next = (spec.self() + 1) % layout.nodeCount();
+            int next = (spec.self() + 1) % nodes;
             long heardAt = world.now();
             while (!world.scheduler.await(
-                    gang,
-                    LINK_CHECK_NANOS,
-                    () -> gang.hasBegun(iteration, layout.nodeCount()) && hears(gang.members.get(next)))) {
+                    gang, LINK_CHECK_NANOS, () -> gang.hasBegun(work, nodes) && hears(gang.members.get(next)))) {
                 Share peer = gang.members.get(next);
                 heardAt = hears(peer) ? world.now() : heardAt;
                 boolean hungUp =

@@ -1,6 +1,8 @@
 package dev.weft.simulation.training.world;
 
 import dev.weft.cluster.base.ProgressWatch;
+import dev.weft.language.Operator;
+import dev.weft.language.Slot;
 import dev.weft.simulation.time.Jdk;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -8,23 +10,28 @@ import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
+import dev.weft.tensor.Matrix;
+import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import dev.weft.tensor.SplitMix;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Scorers;
+import dev.weft.training.scoring.ScoringNodes;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionManifest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Stands in for the held-out rows. They are a copy of the source's one number, and a loss is a hash of that and of the weights. */
-public record ToyValidator(Store store) implements Validator {
+public record ToyValidator(Store store, ScoringNodes nodes) implements Validator {
     private static final Duration LONG_SCAN = Duration.ofSeconds(40);
 
     /** From 1 to 1.1, so that a version is as often better than another as worse. */
@@ -59,9 +66,54 @@ public record ToyValidator(Store store) implements Validator {
     }
 
     @Override
+    public Validator scoringOn(ScoringNodes others) {
+        return new ToyValidator(store, others);
+    }
+
+    @Override
     public float loss(Model model, Version version, FileRef rows) {
+        var order = new ScoringNodes.Order(new Scorers.Subject(model, version), rows, List.of(1), List.of());
+        Optional<List<ScoringNodes.Piece>> pieces = nodes.score(order);
+        World.current().count(pieces.isPresent() ? "scored in the executor" : "scored elsewhere");
+        if (pieces.isPresent()) {
+            World.current()
+                    .check(
+                            pieces.get().size() == 1,
+                            "A row was scored %d times",
+                            pieces.get().size());
+            return ByteBuffer.wrap(pieces.get().getFirst().losses()).getFloat();
+        }
         VersionManifest.read(store, version.manifest()).tileFiles().forEach(store::readAll);
         return loss(version, read(rows));
+    }
+
+    @Override
+    public ScoringNodes.Share shareOf(ScoringNodes.Order order) {
+        Version version = order.subject().version();
+        List<ScoringNodes.Piece> pieces = new ArrayList<>();
+        return new ScoringNodes.Share() {
+            @Override
+            public void readState(Slot slot, Rect rect, Matrix into) {
+                VersionManifest.read(store, version.manifest()).tileFiles().forEach(store::readAll);
+            }
+
+            @Override
+            public void readFeatures(Rect rect, Matrix into) {}
+
+            @Override
+            public void lookUp(Operator.Lookup lookup, Span rows, Matrix into) {}
+
+            @Override
+            public void predicted(Span rows, Matrix values) {
+                ByteBuffer loss = ByteBuffer.allocate(Float.BYTES).putFloat(loss(version, read(order.rows())));
+                pieces.add(new ScoringNodes.Piece(0, loss.array()));
+            }
+
+            @Override
+            public List<ScoringNodes.Piece> pieces() {
+                return pieces;
+            }
+        };
     }
 
     /** The worst tenth of the versions is no better. */
