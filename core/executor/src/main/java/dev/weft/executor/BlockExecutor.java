@@ -26,6 +26,8 @@ public interface BlockExecutor extends Closeable {
          */
         Optional<RuntimeException> predict(ForwardSpec order, ForwardSpec.Callbacks callbacks)
                 throws InterruptedException;
+        /** Deals the turns anew. It must come before the call that allows the deal's first iteration. */
+        void deal(Deal deal);
 
         RunProfile profile();
 

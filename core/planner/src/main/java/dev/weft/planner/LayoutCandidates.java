@@ -7,6 +7,7 @@ import dev.weft.planner.layout.Grain;
 import dev.weft.planner.layout.KeyedMemory;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LayoutSkeleton;
+import dev.weft.planner.layout.LinedUpGrids;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.StageAssigner;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The ways to line up some machines that are worth pricing, and the tiles that follow from each.
@@ -156,10 +158,41 @@ record LayoutCandidates(
                         .totalFlops())
                 .toArray();
         List<Integer> parts = StageAssigner.lineUp(workload.heavy(), slowestPeers);
-        return IntStream.range(0, replicas)
+        List<Integer> line = IntStream.range(0, replicas)
                 .boxed()
                 .flatMap(replica -> parts.stream().map(part -> fastestFirst.get(part * replicas + replica)))
                 .toList();
+        return replicas == 1 ? byRack(line) : line;
+    }
+
+    /** Neighbours in a line share a matrix, and so most of their traffic. Within a rack the order stays. */
+    private List<Integer> byRack(List<Integer> line) {
+        return line.stream()
+                .sorted(Comparator.comparing(index -> machines.get(index).rack()))
+                .toList();
+    }
+
+    /**
+     * The layout whose grids line up, if there is one. The slowest machines are left over, or get the thin layers. The fastest get the last
+     * layers, which must pass the batch on in the shortest time.
+     */
+    Optional<Layout> linedUp(MatrixCodec.Effort wire) {
+        if (previous.isPresent() || (geometry.layout() != Strategy.AUTO && geometry.layout() != Strategy.PIPELINE)) {
+            return Optional.empty();
+        }
+        int offered = nodeCounts().getLast();
+        int block = workload.grain().inBlocksOf(geometry.block()).tile();
+        return LinedUpGrids.of(workload, offered, block).flatMap(grids -> {
+            int nodes = geometry.nodes() > 0 ? offered : grids.nodes();
+            List<Layout.Home> homes = grids.homes(nodes - grids.nodes(), block);
+            List<Integer> line = Stream.concat(
+                            byRack(fastestFirst.subList(0, grids.heavyNodes()).reversed()).stream(),
+                            fastestFirst.subList(grids.heavyNodes(), nodes).reversed().stream())
+                    .toList();
+            return Optional.of(layout(Strategy.PIPELINE, line, 1, homes, wire))
+                    .filter(_ ->
+                            homes.stream().mapToInt(home -> home.tiles().size()).sum() == nodes);
+        });
     }
 
     /** The speeds of the last replica's nodes, each of which is the slowest of those that play its part. */
@@ -186,14 +219,19 @@ record LayoutCandidates(
                 .mapToObj(index -> new Layout.Home(
                         loads.get(index).slot(), Tiler.tile(loads.get(index).shape(), stages.get(index), grain.tile())))
                 .toList();
+        return layout(arrangement.strategy(), order, replicas, homes, wire);
+    }
+
+    private Layout layout(
+            Strategy strategy, List<Integer> order, int replicas, List<Layout.Home> homes, MatrixCodec.Effort wire) {
         int microBatch = geometry.microBatch() > 0 ? geometry.microBatch() : MICRO_BATCH_DEFAULT;
         return new Layout(
-                arrangement.strategy(),
+                strategy,
                 order,
                 replicas,
                 homes,
                 geometry.block(),
-                grain,
+                workload.grain().inBlocksOf(geometry.block()),
                 microBatch,
                 GROUP_ROWS,
                 PIECE_WIDTH,

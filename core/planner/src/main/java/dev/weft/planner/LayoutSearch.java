@@ -85,6 +85,16 @@ final class LayoutSearch {
         return trials.isEmpty() ? Optional.empty() : Optional.of(refine(trials));
     }
 
+    /** Chooses the pieces and micro-batches for tiles that are to stay as they are. It is empty if they do not fit. */
+    Optional<Plan> withTiles(Layout layout) {
+        var pricer =
+                new LayoutPricer(layout, MemoryOptions.NONE, iteration, arithmeticProfile.batchRows(), machines, costs);
+        var arrangement = new Arrangement(layout.strategy(), layout.nodeCount(), layout.replicas(), 0);
+        return Optional.of(pricer.at(layout.microBatch()))
+                .filter(this::fits)
+                .map(plan -> withBestPieces(new Trial(arrangement, new double[0], MemoryOptions.NONE, pricer, plan)));
+    }
+
     boolean fitsAtOnce() {
         return layoutCandidates.all().stream()
                 .filter(arrangement -> layoutCandidates.mayFit(arrangement, 2 * arithmeticProfile.stateBytes()))

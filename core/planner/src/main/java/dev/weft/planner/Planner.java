@@ -4,6 +4,7 @@ import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.language.Shape;
 import dev.weft.language.Step;
+import dev.weft.planner.cost.NodeLoad;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.ArithmeticProfile;
@@ -24,6 +25,9 @@ public final class Planner {
     /** A matrix that is neither state nor a part of the batch may always have this size, and be planned for. */
     private static final long QUICKLY_PLANNED_BYTES = 4L << 30;
 
+    /** How much of the mean node's time in its links is won back if turns can follow the nodes' speeds. */
+    private static final double LINKS_SAVED_BY_TURNS = 0.4;
+
     private Planner() {}
 
     /**
@@ -39,7 +43,32 @@ public final class Planner {
     /** Chooses the best layout, for a caller that has the program's {@link #steadyIteration} already. */
     public static Plan plan(
             Program program, Frame iteration, Geometry geometry, List<Machine> machines, LinkCosts costs) {
-        return search(arrangements(program, geometry, machines, Optional.empty()), iteration, costs);
+        LayoutCandidates candidates = arrangements(program, geometry, machines, Optional.empty());
+        // Where links are cheap, the nodes that such grids leave over cost more than their fewer messages save.
+        Optional<Plan> linedUp = candidates
+                .linedUp(costs.wireEffort())
+                .filter(_ -> costs.areDear())
+                .flatMap(layout -> new LayoutSearch(
+                                arrangements(program, geometry, Machine.levelled(machines), Optional.empty()),
+                                iteration,
+                                costs)
+                        .withTiles(layout));
+        Plan evened = search(candidates, iteration, costs);
+        return linedUp.filter(plan -> LayoutPricer.cost(plan) < linedUpAllowance(evened) * LayoutPricer.cost(evened))
+                .map(plan -> price(program, plan.layout(), machines, costs))
+                .orElse(evened);
+    }
+
+    /**
+     * How much dearer than another plan one whose grids line up may look. Prices leave out that speeds keep changing, most of all those of the
+     * links, and only such grids can follow that with their turns.
+     */
+    private static double linedUpAllowance(Plan other) {
+        double links = other.estimate().nodes().stream()
+                .mapToDouble(NodeLoad::networkSeconds)
+                .average()
+                .orElseThrow();
+        return 1 + LINKS_SAVED_BY_TURNS * links / other.seconds();
     }
 
     /**

@@ -32,6 +32,8 @@ import java.util.function.Supplier;
  */
 public final class Dataflow {
     private static final double SHARE_IN_FLIGHT = 0.5;
+    /** Such grids have dear links, so the way through idle nodes and back alone takes as long as half of the batch needs to pass. */
+    private static final double SHARE_IN_FLIGHT_IF_LINED_UP = 1;
 
     /** A rectangle that an operation reads or writes, in its value's coordinates, and the chunk of memory that holds it. */
     public record Access(int chunk, Rect rect, Quantization rounding) {
@@ -109,6 +111,7 @@ public final class Dataflow {
     private final Schedule schedule;
     private final Layout layout;
     private final int depth;
+    private final double shareInFlight;
     private final ViewBuffers buffers;
     private final List<Operation> operations = new ArrayList<>();
     private final List<Chunk> chunks = new ArrayList<>();
@@ -123,6 +126,7 @@ public final class Dataflow {
         this.schedule = schedule;
         this.layout = layout;
         this.depth = Math.max(1, schedule.depth());
+        this.shareInFlight = layout.linedUp() ? SHARE_IN_FLIGHT_IF_LINED_UP : SHARE_IN_FLIGHT;
         this.buffers = new ViewBuffers(schedule.tasks());
         for (Task task : schedule.tasks()) {
             if (task.work() instanceof Work.Fetch
@@ -287,7 +291,7 @@ public final class Dataflow {
      *
      * <p>Messages go first, as they are short and another node may be idle until they arrive.
      *
-     * <p>Then come the steps of micro-batches, each at the time when it would be due in a pipeline that holds half of the batch. Always
+     * <p>Then come the steps of micro-batches, each at the time when it would be due in a pipeline that holds a share of the batch. Always
      * preferring the oldest micro-batch would keep the later nodes short of work, and any delay of one node would then stop the rest.
      *
      * <p>Sums over the batch, such as gradients, take the time that is left. Their oldest rows go first, to free memory. With replicas, their
@@ -299,8 +303,7 @@ public final class Dataflow {
         if (urgency == 1
                 && task.granularity() == Granularity.MICRO_BATCH
                 && layout.thrift().window() == 0) {
-            row += (long)
-                    (SHARE_IN_FLIGHT * task.rows().length() * task.origin().depth() / depth);
+            row += (long) (shareInFlight * task.rows().length() * task.origin().depth() / depth);
         }
         return urgency << 61 | row << 29 | index;
     }

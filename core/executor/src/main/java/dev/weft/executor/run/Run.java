@@ -7,6 +7,7 @@ import dev.weft.cluster.rpc.PeerConnection;
 import dev.weft.executor.Activity;
 import dev.weft.executor.BlockExecutor;
 import dev.weft.executor.CriticalPath;
+import dev.weft.executor.Deal;
 import dev.weft.executor.ForwardSpec;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.Retiling;
@@ -69,6 +70,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     private final BlockingQueue<ReadyQueue.Finished> reports = new LinkedBlockingQueue<>();
 
     private final NavigableMap<Long, Retiling> retilings = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Deal> deals = new ConcurrentSkipListMap<>();
 
     /** The unfinished iterations that began with a move of tiles. */
     private final Set<Long> shiftedAt = ConcurrentHashMap.newKeySet();
@@ -149,6 +151,14 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
     }
 
     @Override
+    public void deal(Deal deal) {
+        if (deal.from() <= spec.lastFixedIteration()) {
+            throw new IllegalArgumentException("Too early for new turns: " + deal.from());
+        }
+        deals.put(deal.from(), deal);
+    }
+
+    @Override
     public WorkCounters exertion() {
         return WorkCounters.of(meter.profile(spec.threads(), 0, RunProfile.Spills.NONE));
     }
@@ -215,7 +225,7 @@ public final class Run implements BlockExecutor.Running, AutoCloseable {
 
     /** Plans frame after frame. It stays a frame ahead of the compute threads, as far as the layout is known. */
     private void plan() throws InterruptedException {
-        ScheduleStream scheduleStream = runCallbacks.plan(() -> new ScheduleStream(spec, retilings));
+        ScheduleStream scheduleStream = runCallbacks.plan(() -> new ScheduleStream(spec, retilings, deals));
         if (spec.fromVersion() >= 0) {
             load(scheduleStream.scheduler());
         }

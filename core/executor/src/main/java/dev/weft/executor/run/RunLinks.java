@@ -92,6 +92,7 @@ final class RunLinks {
             } else if (task.work() instanceof Work.Receive(var _, List<Integer> route, var _)) {
                 int position = route.indexOf(spec.self());
                 int copies = BroadcastTree.firstCopies(route.size(), task.turns());
+
                 BroadcastTree.strides(Math.ceilDiv(route.size(), copies))
                         .forEach(stride -> outbox(route.get((position + stride) % route.size())));
             }
@@ -124,6 +125,7 @@ final class RunLinks {
     }
 
     private void receive(LinkProtocol linkProtocol, int peer) throws IOException {
+        PromptWaking.ask();
         inbound.put(linkProtocol, new Watch(peer));
         RunMeter.Share share = meter.receiving();
         while (true) {
@@ -148,6 +150,7 @@ final class RunLinks {
     }
 
     private void transmit(int peer, BlockingQueue<Envelope> outbox) throws IOException, InterruptedException {
+        PromptWaking.ask();
         RunSpec.Peer address = peers.get(peer);
         try (SocketChannel channel = SocketChannel.open()) {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);

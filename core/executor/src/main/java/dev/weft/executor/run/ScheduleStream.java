@@ -2,6 +2,7 @@ package dev.weft.executor.run;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.weft.executor.Deal;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunSpec;
 import dev.weft.language.Slot;
@@ -19,14 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 
 /**
- * A node's schedules, one after another. Every node of a run derives the same series from the same retilings.
+ * A node's schedules, one after another. Every node of a run derives the same series from the same retilings and deals.
  *
  * <p>Tiles can change hands only between frames. So where an iteration is long, frames hold just one for as long as
- * the shares keep changing, and grow to their full length once the nodes' speeds have settled.
+ * the shares keep changing, and grow to their full length once the nodes' speeds have settled. The same goes for turns.
  */
 final class ScheduleStream {
     /**
@@ -46,6 +48,7 @@ final class ScheduleStream {
     private final RunSpec spec;
     private final Frame steady;
     private final NavigableMap<Long, Retiling> retilings;
+    private final NavigableMap<Long, Deal> deals;
     private final Queue<Numbered> planned = new ArrayDeque<>();
     private final Set<Slot> slots = new LinkedHashSet<>();
     private final boolean longIterations;
@@ -55,9 +58,12 @@ final class ScheduleStream {
     private FrameScheduler scheduler;
     private long iteration;
     private long retiledAt;
+    /** The first iteration of the deal that holds, if there has been one since the tiles last moved. */
+    private OptionalLong dealtAt = OptionalLong.empty();
 
-    /** @param retilings by their first iterations. Others add to them, and this takes them out when they are due */
-    ScheduleStream(RunSpec spec, NavigableMap<Long, Retiling> retilings) {
+    /** @param retilings by their first iterations. Others add to them, and this takes them out when they are due, as it does with the deals */
+    ScheduleStream(RunSpec spec, NavigableMap<Long, Retiling> retilings, NavigableMap<Long, Deal> deals) {
+        this.deals = deals;
         this.retilings = retilings;
         this.spec = spec;
         this.steady = Planner.steadyIteration(spec.program());
@@ -88,6 +94,10 @@ final class ScheduleStream {
                 .map(Map.Entry::getValue)
                 .ifPresent(this::adopt);
         retilings.headMap(iteration, true).clear();
+        Optional.ofNullable(deals.floorEntry(iteration))
+                .map(Map.Entry::getValue)
+                .ifPresent(this::adopt);
+        deals.headMap(iteration, true).clear();
         if (planned.isEmpty()) {
             Schedule schedule = scheduler.next(frames.next(iterationsMax()));
             iteration += schedule.frame().completes();
@@ -97,7 +107,8 @@ final class ScheduleStream {
     }
 
     private int iterationsMax() {
-        boolean unsettled = longIterations && iteration - retiledAt < ITERATIONS_TO_SETTLE;
+        boolean unsettled = (longIterations && iteration - retiledAt < ITERATIONS_TO_SETTLE)
+                || (dealtAt.isPresent() && iteration - dealtAt.getAsLong() < ITERATIONS_TO_SETTLE);
         long untilJoining = retilings.values().stream()
                 .filter(retiling -> retiling.joining().isPresent() && retiling.from() > iteration)
                 .mapToLong(retiling -> retiling.from() - iteration)
@@ -120,7 +131,16 @@ final class ScheduleStream {
             return;
         }
         retiledAt = retiling.from();
+        dealtAt = OptionalLong.empty();
         layout = retiling.layout();
+    }
+
+    /** A call that is repeated may bring an old deal again. */
+    private void adopt(Deal deal) {
+        if (deal.from() >= retiledAt && deal.from() > dealtAt.orElse(-1)) {
+            scheduler.deal(deal.weights());
+            dealtAt = OptionalLong.of(deal.from());
+        }
     }
 
     /**

@@ -4,6 +4,7 @@ import static dev.weft.executor.run.ExecutorTest.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.executor.CriticalPath;
+import dev.weft.executor.Deal;
 import dev.weft.language.Operator;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
@@ -17,11 +18,14 @@ import dev.weft.language.network.StandardNetwork.Activation;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Anchor;
+import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.LinedUpGrids;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.Work;
@@ -37,6 +41,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sums that add in any order have the interpreter's bits, by whichever routes they come together. */
@@ -75,6 +80,42 @@ final class AnyOrderSumsTest {
 
         Rehearsal rehearsal = new Rehearsal(program, 2);
         assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RELU", "GELU"})
+    void whenGridsLineUpAndTurnsAreDealtAtRandom(Activation activation) throws IOException {
+        Program program = network(List.of(800, 800, 800), activation, NetworkDesign.PLAIN, 290);
+        Layout planned = layout(program, 24, 4);
+        LinedUpGrids grids = LinedUpGrids.of(
+                        ArithmeticProfile.of(program), 24, planned.grain().tile())
+                .orElseThrow();
+        Layout layout = planned.withMachines(
+                        IntStream.range(0, grids.nodes()).boxed().toList())
+                .withHomes(grids.homes(0, planned.grain().tile()));
+        assertThat(layout.homes()).as("with the thin layers").hasSize(4);
+        Rehearsal rehearsal = new Rehearsal(program, 5);
+        rehearsal.dealAtRandom(grids.nodes(), new Random(1));
+
+        assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    @Test
+    void aNodeThatIsDealtFewTurnsReceivesLess() throws IOException {
+        Program program = network(List.of(800, 800, 800), Activation.RELU, NetworkDesign.PLAIN, 290);
+        Layout layout = layout(program, 13, 4);
+        int node = layout.homes().getLast().tiles().getFirst().node();
+        Rehearsal rehearsal = new Rehearsal(program, 12);
+        rehearsal.run(layout, 0, 1);
+        long even = rehearsal.profiles().get(node).bytesReceived();
+        rehearsal.deals = List.of(new Deal(
+                2,
+                new TurnWeights(IntStream.range(0, 13)
+                        .mapToObj(place -> place == node ? 1 : TurnWeights.MAX)
+                        .toList())));
+
+        assertThat(rehearsal.run(layout, 0, 1)).isEqualTo(rehearsal.expected(0));
+        assertThat((double) rehearsal.profiles().get(node).bytesReceived()).isLessThan(0.9 * even);
     }
 
     @Test

@@ -554,6 +554,9 @@ final class ExecutorTest {
                         Math.max(Retiling.earliestJoining(2), changes.getLast().from() + more), before, after));
             }
         }
+        if (ArithmeticProfile.of(program).takesTurns()) {
+            rehearsal.dealAtRandom(changes.getLast().layout().nodeCount(), joins);
+        }
         Retiling[] retilings = changes.toArray(Retiling[]::new);
         long fromVersion = random.nextInt(-1, 2);
         rehearsal.predictMeanwhile(

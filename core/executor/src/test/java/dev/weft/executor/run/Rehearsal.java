@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Secret;
+import dev.weft.executor.Deal;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.NodeMemory;
 import dev.weft.executor.Retiling;
@@ -19,6 +20,7 @@ import dev.weft.language.Slot;
 import dev.weft.language.Step;
 import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -65,6 +68,9 @@ final class Rehearsal {
 
     /** How often features were read without their zeros, in all runs. */
     final AtomicInteger sparseReads = new AtomicInteger();
+
+    /** What the runs to come are told about their turns. */
+    List<Deal> deals = List.of();
 
     /** Opens a run's account, given its node's budget. */
     LongFunction<NodeMemory.Account> accounts = budget -> new NodeMemory(budget).open(budget);
@@ -186,6 +192,9 @@ final class Rehearsal {
                         true);
                 runs.add(executors.get(node).start(spec, recorder));
                 own.forEach(retiling -> runs.getLast().retile(addressed(retiling, peers)));
+                deals.stream()
+                        .filter(deal -> deal.from() > spec.lastFixedIteration())
+                        .forEach(runs.getLast()::deal);
             }
             runs.forEach(run ->
                     run.allow(last, LongStream.rangeClosed(0, last).boxed().toList()));
@@ -198,6 +207,19 @@ final class Rehearsal {
                 executor.close();
             }
         }
+    }
+
+    /** Has most iterations dealt at random. Many of the weights leave a node no turn, or all. */
+    void dealAtRandom(int nodes, Random random) {
+        deals = LongStream.range(0, versions.size())
+                .filter(_ -> random.nextInt(4) > 0)
+                .mapToObj(from -> new Deal(
+                        from,
+                        new TurnWeights(Stream.generate(
+                                        () -> random.nextBoolean() ? 1 : random.nextInt(1, TurnWeights.MAX + 1))
+                                .limit(nodes)
+                                .toList())))
+                .toList();
     }
 
     /** A retiling to more nodes, whose addresses a run fills in. */

@@ -24,9 +24,19 @@ import java.util.function.Predicate;
  * @param batchRows 0 if the program reads no batch
  * @param keyedBytes what the keyed tables are expected to grow to, which is not a part of {@code stateBytes}
  * @param slack 1 if a batch can pass through the program before the one ahead of it has, and otherwise 0
+ * @param all the heavy matrices and the light ones, in order of first use
+ * @param takesTurns whether some sums add in any order, so that nodes can take {@link Turns} at them
  */
 public record ArithmeticProfile(
-        List<Load> heavy, double flops, long stateBytes, int batchRows, long keyedBytes, int slack, Grain grain) {
+        List<Load> heavy,
+        List<Load> all,
+        boolean takesTurns,
+        double flops,
+        long stateBytes,
+        int batchRows,
+        long keyedBytes,
+        int slack,
+        Grain grain) {
     /**
      * The most arithmetic that the light matrices may have together. They go wherever their inputs are, so they must be
      * too little to unbalance the nodes.
@@ -74,6 +84,10 @@ public record ArithmeticProfile(
                 .sum();
         return new ArithmeticProfile(
                 withoutLight(loads, flops),
+                loads,
+                operators.stream()
+                        .anyMatch(operator -> operator instanceof Operator.Product product
+                                && product.summation().anyOrder()),
                 flops,
                 stateBytes,
                 batchRows,

@@ -38,7 +38,12 @@ public record Layout(
      */
     private static final int GROUPS_IN_A_WINDOW = 4;
 
-    public record Home(Slot slot, List<Tile> tiles) {}
+    /** @param linedUp whether the tiles began as one of some {@link LinedUpGrids} */
+    public record Home(Slot slot, List<Tile> tiles, boolean linedUp) {
+        public Home(Slot slot, List<Tile> tiles) {
+            this(slot, tiles, false);
+        }
+    }
 
     public int nodeCount() {
         return machines.size();
@@ -67,6 +72,11 @@ public record Layout(
     /** How many groups of rows a node may have under way. */
     public int groupsInFlight() {
         return thrift.window() == 0 ? Integer.MAX_VALUE : Math.max(1, thrift.window() / groupRows());
+    }
+
+    /** Whether the tiles are those of {@link LinedUpGrids}, or have come from them by shifting. */
+    public boolean linedUp() {
+        return homes.stream().anyMatch(Home::linedUp);
     }
 
     public Layout withHomes(List<Home> others) {

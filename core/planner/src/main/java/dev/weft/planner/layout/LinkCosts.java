@@ -22,9 +22,14 @@ public record LinkCosts(double flopsPerByte, double flopsPerMessage, double late
         return new LinkCosts(flopsPerByte * factor, flopsPerMessage * factor, latencySeconds);
     }
 
+    /** Whether a byte costs as much as it does between virtual machines on a tunnelled network, within a factor of a few. */
+    public boolean areDear() {
+        return flopsPerByte > 300;
+    }
+
     /** How hard to compress messages. That pays only when the bytes cost more than the compressing. */
     public MatrixCodec.Effort wireEffort() {
-        if (flopsPerByte > 300) {
+        if (areDear()) {
             return MatrixCodec.Effort.TIGHT;
         }
         return flopsPerByte > 25 ? MatrixCodec.Effort.SPARSE : MatrixCodec.Effort.PLAIN;

@@ -96,6 +96,20 @@ public final class TileRebalancer {
                         .toList());
     }
 
+    /** Gives each of two nodes the tiles of the other. */
+    public static Layout exchanged(Layout layout, int one, int other) {
+        return layout.withHomes(layout.homes().stream()
+                .map(home -> new Layout.Home(
+                        home.slot(),
+                        home.tiles().stream()
+                                .map(tile -> new Tile(
+                                        tile.rect(),
+                                        tile.node() == one ? other : tile.node() == other ? one : tile.node()))
+                                .toList(),
+                        home.linedUp()))
+                .toList());
+    }
+
     private static Layout recut(Layout layout, Function<Grid, List<List<Share>>> strips) {
         return layout.withHomes(layout.homes().stream()
                 .map(Grid::of)
@@ -105,7 +119,8 @@ public final class TileRebalancer {
                                 grid.whole,
                                 strips.apply(grid),
                                 (length, weights) ->
-                                        deal(length, weights, layout.grain().tile()))))
+                                        deal(length, weights, layout.grain().tile())),
+                        grid.home.linedUp()))
                 .toList());
     }
 

@@ -6,6 +6,7 @@ import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /**
  * Cuts a matrix into one rectangle of whole blocks for each node, with areas in proportion to the nodes' shares: first
@@ -28,6 +29,14 @@ public final class Tiler {
                 shape.whole(),
                 strips(shares, stripCount(shape, shares.size(), block)),
                 (length, weights) -> divide(length, weights, block));
+    }
+
+    /** Cuts a matrix into a grid of equal tiles, for the nodes from one on. */
+    static List<Tile> grid(Shape shape, int rows, int cols, int firstNode, int block) {
+        List<Share> shares = IntStream.range(0, rows * cols)
+                .mapToObj(node -> new Share(firstNode + node, 1))
+                .toList();
+        return cut(shape.whole(), strips(shares, cols), (length, weights) -> divide(length, weights, block));
     }
 
     /** @param divide cuts a length into one span for each weight */

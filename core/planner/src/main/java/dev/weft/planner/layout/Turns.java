@@ -15,9 +15,8 @@ public record Turns(Span seats) {
     public static final Turns ALL = new Turns(Span.of(SEATS));
 
     /** The turns that fall to a part of a length. Parts that make up the length get all turns between them, and the last has the first. */
-    public static Turns inProportion(Span part, int length) {
-        return new Turns(
-                new Span((int) ((long) SEATS * part.from() / length), (int) ((long) SEATS * part.to() / length)));
+    public static Turns inProportion(long from, long to, long length) {
+        return new Turns(new Span((int) (SEATS * from / length), (int) (SEATS * to / length)));
     }
 
     public boolean isAll() {

@@ -11,6 +11,7 @@ import dev.weft.planner.layout.FirstProducts;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.layout.TilingGroups;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class OperatorPlacement {
 
     private final List<Operator> operators;
     private final Layout layout;
+    private final TurnWeights turnWeights;
     private final SlotLocations slotLocations;
     private final Map<Slot, List<Tile>> imports;
     private final TilingGroups tilingGroups;
@@ -53,9 +55,15 @@ public final class OperatorPlacement {
     private final Map<Integer, List<List<Part>>> copies = new HashMap<>();
 
     /** @param imports where earlier frames left each slot */
-    public OperatorPlacement(Frame frame, Layout layout, SlotLocations slotLocations, Map<Slot, List<Tile>> imports) {
+    public OperatorPlacement(
+            Frame frame,
+            Layout layout,
+            TurnWeights turnWeights,
+            SlotLocations slotLocations,
+            Map<Slot, List<Tile>> imports) {
         this.operators = frame.operators();
         this.layout = layout;
+        this.turnWeights = turnWeights;
         this.slotLocations = slotLocations;
         this.imports = imports;
         this.properties = new ValueProperties(operators);
@@ -195,7 +203,10 @@ public final class OperatorPlacement {
         if (operators.get(id) instanceof Operator.Product product
                 && product.summation().anyOrder()
                 && boxes(id).stream().anyMatch(box -> box.inner().from() > 0)) {
-            routes.put(id, new SumRoutes(boxes(id), Anchor.streamsRows(product, operators) && !wantsOnePlace.get(id)));
+            routes.put(
+                    id,
+                    new SumRoutes(
+                            boxes(id), Anchor.streamsRows(product, operators) && !wantsOnePlace.get(id), turnWeights));
         }
         adopt(id, tiles(id));
     }

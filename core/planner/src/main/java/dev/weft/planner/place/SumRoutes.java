@@ -1,16 +1,23 @@
 package dev.weft.planner.place;
 
 import dev.weft.language.Cancellation;
+import dev.weft.planner.layout.Rects;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.planner.layout.Turns;
 import dev.weft.tensor.Rect;
+import dev.weft.tensor.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * How the partial sums of a product come together, if they may be added in any order. All of its boxes multiply at once.
  *
- * <p>As a rule they take turns at owning a micro-batch, each in proportion to its terms, and the others send their sums straight to the
+ * <p>As a rule they take turns at owning a micro-batch, each in proportion to its terms and its {@linkplain TurnWeights weight}, and the others send their sums straight to the
  * owner. That is one hop with few and large messages, and every node adds and passes on an equal part. If the result is wanted in one
  * place, the box with the last terms owns it all. The sums then reach it through a tree, so that it is no hot node. See
  * journal/sums-in-any-order.md.
@@ -26,24 +33,67 @@ public final class SumRoutes {
 
     private final List<WorkBox> boxes;
     private final boolean takeTurns;
+    private final List<End> ends;
 
-    SumRoutes(List<WorkBox> boxes, boolean takeTurns) {
+    SumRoutes(List<WorkBox> boxes, boolean takeTurns, TurnWeights weights) {
         this.boxes = boxes.stream()
                 .sorted(Comparator.comparingInt(box -> box.inner().to()))
                 .toList();
         this.takeTurns = takeTurns;
+        this.ends = takeTurns ? owners(weights) : lastBoxes();
     }
 
     public List<End> ends() {
+        return ends;
+    }
+
+    private List<End> lastBoxes() {
         int terms = boxes.getLast().inner().to();
-        List<End> ends = new ArrayList<>();
-        for (WorkBox box : boxes) {
-            Turns turns = takeTurns ? Turns.inProportion(box.inner(), terms) : Turns.ALL;
-            if (takeTurns ? turns.share() > 0 : box.inner().to() == terms) {
-                ends.add(new End(box, new Part(box.result(), box.node(), turns)));
+        return boxes.stream()
+                .filter(box -> box.inner().to() == terms)
+                .map(box -> endOf(box, Turns.ALL))
+                .toList();
+    }
+
+    /**
+     * Deals the turns. Boxes whose results overlap, even through others, form a lane, and must agree on whose terms stand for which
+     * micro-batches. In a grid whose borders line up, a lane has one box for each range of terms. Otherwise the least weight among
+     * the boxes of a range holds for them all.
+     */
+    private List<End> owners(TurnWeights weights) {
+        List<Rect> lanes = new ArrayList<>();
+        boxes.forEach(box -> Rects.merge(lanes, box.result()));
+        IdentityHashMap<WorkBox, Turns> turns = new IdentityHashMap<>();
+        for (Rect lane : lanes) {
+            List<WorkBox> members =
+                    boxes.stream().filter(box -> lane.contains(box.result())).toList();
+            Map<Integer, Long> weightBefore = new HashMap<>(Map.of(0, 0L));
+            long all = 0;
+            for (Span terms : Rects.cut(Span.of(members.getLast().inner().to()), members, WorkBox::inner)) {
+                int least = TurnWeights.MAX;
+                for (WorkBox box : members) {
+                    least = box.inner().overlaps(terms) ? Math.min(least, weights.of(box.node())) : least;
+                }
+                all += (long) least * terms.length();
+                weightBefore.put(terms.to(), all);
+            }
+            for (WorkBox box : members) {
+                turns.put(
+                        box,
+                        Turns.inProportion(
+                                weightBefore.getOrDefault(box.inner().from(), 0L),
+                                weightBefore.getOrDefault(box.inner().to(), all),
+                                all));
             }
         }
-        return ends;
+        return boxes.stream()
+                .map(box -> endOf(box, Objects.requireNonNull(turns.get(box))))
+                .filter(end -> end.part().turns().share() > 0)
+                .toList();
+    }
+
+    private static End endOf(WorkBox box, Turns turns) {
+        return new End(box, new Part(box.result(), box.node(), turns));
     }
 
     /** The hops, with all that arrive at a box before any that carries them on. */

@@ -9,6 +9,7 @@ import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.planner.place.OperatorPlacement;
 import dev.weft.planner.place.SlotLocations;
 import dev.weft.planner.place.WorkBox;
@@ -49,7 +50,7 @@ public record ForwardSchedule(Schedule schedule, Layout layout, int roundRows) {
                 .with(new MemoryPolicy(0, false, ofJob.thrift().repacks(), List.of()));
         Frame frame = Frames.ofScoring(program.scoring(version, roundRows).orElseThrow());
         Map<Slot, List<Tile>> weights = new FrameScheduler(ofJob, steady, _ -> false).resume(program, version);
-        var placement = new OperatorPlacement(frame, layout, new SlotLocations(layout), weights);
+        var placement = new OperatorPlacement(frame, layout, TurnWeights.EVEN, new SlotLocations(layout), weights);
         return new ForwardSchedule(
                 TaskGenerator.lower(frame, layout, placement, outlets(frame, layout, placement), nodes),
                 layout,

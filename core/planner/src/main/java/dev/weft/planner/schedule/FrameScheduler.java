@@ -8,6 +8,7 @@ import dev.weft.language.Step;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.planner.place.KeyPlacement;
 import dev.weft.planner.place.OperatorPlacement;
 import dev.weft.planner.place.SlotLocations;
@@ -35,6 +36,7 @@ public final class FrameScheduler {
     private final SlotLocations slotLocations;
     private final Map<Slot, List<Tile>> slots = new LinkedHashMap<>();
     private final Map<Slot, List<Tile>> steadySlots;
+    private TurnWeights turnWeights = TurnWeights.EVEN;
     private Planned last;
 
     /**
@@ -45,7 +47,7 @@ public final class FrameScheduler {
         this.layout = layout;
         this.nodes = nodes;
         this.slotLocations = new SlotLocations(layout);
-        advance(steady, outlets(steady, new OperatorPlacement(steady, layout, slotLocations, slots)));
+        advance(steady, outlets(steady, new OperatorPlacement(steady, layout, turnWeights, slotLocations, slots)));
         // Map.copyOf probes linearly, which takes quadratic time for slots that are numbered in a row.
         this.steadySlots = new HashMap<>(slots);
         slots.clear();
@@ -81,6 +83,12 @@ public final class FrameScheduler {
         return moves.schedule();
     }
 
+    /** Deals the turns of the frames to come. Every slot stays where it is. */
+    public void deal(TurnWeights weights) {
+        last = weights.equals(turnWeights) ? last : null;
+        turnWeights = weights;
+    }
+
     /** Schedules the next frame. A frame that repeats gets the very same schedule again. */
     public Schedule next(Frame frame) {
         Map<Slot, List<Tile>> imports = new HashMap<>();
@@ -90,7 +98,7 @@ public final class FrameScheduler {
             }
         }
         if (last == null || last.frame() != frame || !last.imports().equals(imports)) {
-            OperatorPlacement placement = new OperatorPlacement(frame, layout, slotLocations, imports);
+            OperatorPlacement placement = new OperatorPlacement(frame, layout, turnWeights, slotLocations, imports);
             List<Outlet> outlets = outlets(frame, placement);
             last = new Planned(frame, imports, outlets, TaskGenerator.lower(frame, layout, placement, outlets, nodes));
         }

@@ -17,6 +17,9 @@ public final class BroadcastTree {
     /** More copies would save few further hops, and a node among 1,000 would hear from over 50 others. */
     private static final int COPIES_MAX = 4;
 
+    /** An owner has only some of the micro-batches, so it can serve a whole row of the largest grids. */
+    private static final int OWNERS_COPIES_MAX = 8;
+
     private BroadcastTree() {}
 
     /**
@@ -24,7 +27,7 @@ public final class BroadcastTree {
      * turns share the load of more, which save a hop.
      */
     public static int firstCopies(int length, Turns turns) {
-        return Math.clamp(Math.round(1 / turns.share()), 1, Math.min(length, COPIES_MAX));
+        return turns.isAll() ? 1 : Math.min(length, OWNERS_COPIES_MAX);
     }
 
     static List<Integer> turned(List<Integer> route, int turn) {

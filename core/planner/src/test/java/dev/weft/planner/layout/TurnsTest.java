@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 final class TurnsTest {
     private static final List<Turns> OWNERS = Stream.of(
                     new Span(0, 3), new Span(3, 300), new Span(300, 777), new Span(777, 1009))
-            .map(part -> Turns.inProportion(part, 1009))
+            .map(part -> Turns.inProportion(part.from(), part.to(), 1009))
             .toList();
 
     @Test

@@ -20,11 +20,13 @@ import dev.weft.training.job.control.GrantPolicy;
 import dev.weft.training.job.control.JobGoal;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.layout.Balancer;
+import dev.weft.training.job.layout.Hindsight;
 import dev.weft.training.job.layout.IterationLog;
 import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.layout.SpeedObservations;
+import dev.weft.training.job.layout.TurnDealer;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +46,9 @@ final class SimulatedJob {
     private static final double TICK_SECONDS = 0.1;
     /** The work of deriving a node's new schedule, on a core of 200 GFLOP/s. */
     private static final double PLANNING_FLOPS = 0.1 * 200e9;
+    /** The same if only the turns are new. */
+    private static final double DEALING_FLOPS = 0.03 * 200e9;
+
     /** A node's first reading of its speed is this far off, as a share. */
     private static final double FIRST_READING_ERROR = 0.08;
 
@@ -54,6 +59,7 @@ final class SimulatedJob {
     private final Optional<Balancer> balancer;
     private final SpeedObservations observations;
     private final IterationLog log;
+    private final TurnDealer dealer = new TurnDealer();
     private final GrantPolicy grants;
     private final Map<Long, Integer> finishers = new HashMap<>();
 
@@ -92,6 +98,7 @@ final class SimulatedJob {
                         machine.cores(),
                         machine.memoryBytes()))
                 .toList();
+
         Plan plan = Planner.plan(program, geometry, machines, links);
         var world = new SimulatedNode.World(time, nodes, machine, network, random);
         List<NodeProcessId> workers = new ArrayList<>();
@@ -109,6 +116,7 @@ final class SimulatedJob {
                 workers,
                 assigned,
                 ArithmeticProfile.of(program).stateBytes());
+
         this.steady = Planner.steadyIteration(program);
         this.balancer = Optional.of(new Balancer(program, geometry)).filter(_ -> shifting);
         this.observations = new SpeedObservations(assignment);
@@ -152,7 +160,7 @@ final class SimulatedJob {
     private void finished(int place, long iteration) {
         RunProfile profile = nodes.get(place).profile();
         report(place, Optional.of(profile));
-        log.add(place, profile);
+        log.add(place, profile).ifPresent(lately -> dealer.add(place, lately));
         if (finishers.merge(iteration, 1, Integer::sum) == nodes.size()) {
 
             grants.finished(iteration, time.millis());
@@ -166,6 +174,11 @@ final class SimulatedJob {
             balancer.filter(due -> due.isDue(time.millis()))
                     .flatMap(this::newShares)
                     .ifPresent(this::shiftTo);
+            dealer.deal(observations.assignment().plan()).ifPresent(weights -> {
+                scheduler.deal(weights);
+                flows = flowsOf(scheduler.next(steady));
+                plan(DEALING_FLOPS);
+            });
         }
         while (begun < grants.granted()) {
             begin(++begun, flows);
@@ -176,8 +189,13 @@ final class SimulatedJob {
         List<Long> free = Collections.nCopies(nodes.size(), machine.memoryBytes());
         return observations
                 .forecast()
-                .flatMap(forecast ->
-                        due.propose(observations.assignment(), forecast, free, Double.MAX_VALUE, time.millis()))
+                .flatMap(forecast -> due.propose(
+                        observations.assignment(),
+                        forecast,
+                        free,
+                        () -> Hindsight.of(log.times(), nodes.size()),
+                        Double.MAX_VALUE,
+                        time.millis()))
                 .map(Balancer.Proposal::assignment);
     }
 
@@ -189,9 +207,13 @@ final class SimulatedJob {
         scheduler = new FrameScheduler(next.plan().layout(), steady, _ -> true);
         begin(begun + 1, flowsOf(scheduler.takeOver(before)));
         flows = flowsOf(scheduler.next(steady));
-        // Planning shares the core with the arithmetic and the links, a little at a time.
+        plan(PLANNING_FLOPS);
+    }
+
+    /** Planning shares a core with the arithmetic and the links, a little at a time. */
+    private void plan(double flops) {
         int slices = 50;
-        double slice = PLANNING_FLOPS / machine.flops() / slices;
+        double slice = flops / machine.flops() / slices;
         IntStream.range(0, slices)
                 .forEach(index ->
                         time.at(time.now() + 2 * slice * index, () -> nodes.forEach(node -> node.interrupt(slice))));

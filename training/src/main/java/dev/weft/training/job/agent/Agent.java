@@ -107,6 +107,7 @@ final class Agent implements RunCallbacks, AutoCloseable {
             }
         });
         leasedGrant.changes().forEach(this::retile);
+        leasedGrant.deals().forEach(run::deal);
         leasedGrant.grant().spools().forEach(batches::add);
         permitted = leasedGrant.grant().upTo();
         run.allow(leasedGrant.grant().upTo(), leasedGrant.grant().keep());

@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 final class ProgressReporter {
     private static final Duration GATHERING = Duration.ofMillis(100);
     private static final Duration HEARTBEAT = Duration.ofSeconds(2);
-    private static final Duration PROFILE_GAP = Duration.ofSeconds(1);
+    private static final Duration PROFILE_GAP = Duration.ofMillis(500);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     /**

@@ -7,6 +7,7 @@ import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.RpcException;
 import dev.weft.cluster.rpc.Unreachable;
+import dev.weft.executor.Deal;
 import dev.weft.executor.Retiling;
 import dev.weft.executor.RunSpec;
 import dev.weft.planner.layout.Layout;
@@ -50,12 +51,16 @@ final class GrantSender implements AutoCloseable {
     }
 
     /**
-     * What is on its way to one node. Only the latest grant matters, but every change of shares must arrive.
+     * What is on its way to one node. Only the latest grant matters, but every change of shares or turns must arrive.
      *
      * @param acknowledged the latest grant that the node has taken
      */
     private record Route(
-            Peer node, LatestValue<LeasedGrant> grants, Queue<Change> changes, LatestValue<LeasedGrant> acknowledged) {}
+            Peer node,
+            LatestValue<LeasedGrant> grants,
+            Queue<Change> changes,
+            Queue<Deal> deals,
+            LatestValue<LeasedGrant> acknowledged) {}
 
     private final ClusterNode cluster;
     private final AttemptAssignment assignment;
@@ -117,7 +122,12 @@ final class GrantSender implements AutoCloseable {
 
     private synchronized void openRoute(Peer node, AttemptAssignment.Packed start) {
         if (!closed) {
-            Route route = new Route(node, new LatestValue<>(), new ConcurrentLinkedQueue<>(), new LatestValue<>());
+            Route route = new Route(
+                    node,
+                    new LatestValue<>(),
+                    new ConcurrentLinkedQueue<>(),
+                    new ConcurrentLinkedQueue<>(),
+                    new LatestValue<>());
             routes.add(route);
             threads.add(Thread.ofVirtual()
                     .name("assign-" + assignment.run())
@@ -135,7 +145,7 @@ final class GrantSender implements AutoCloseable {
                     fixed = reviewShares(fixed, grant.upTo());
                 }
                 LeasedGrant leasedGrant =
-                        new LeasedGrant(assignment.run(), grant, leases.cover(grant.keep()), List.of());
+                        new LeasedGrant(assignment.run(), grant, leases.cover(grant.keep()), List.of(), List.of());
                 routes.forEach(route -> route.grants.put(leasedGrant));
                 if (routes.size() > nodesBefore) {
                     // A node would refuse the links of a newcomer that it has not heard of.
@@ -164,17 +174,19 @@ final class GrantSender implements AutoCloseable {
         }
     }
 
-    /** Announces any new shares for the iterations that are being granted, and returns the last whose shares are then fixed. */
+    /** Announces any new shares and turns for the iterations that are being granted, and returns the last whose shares are then fixed. */
     private long reviewShares(long fixed, long upTo) {
         Layout before = attemptLayout.assignment().plan().layout();
         Optional<NodeAssignment> next = newShares.apply(fixed + 1);
         if (next.isEmpty()) {
+            dealTurns(fixed + 1);
             return upTo;
         }
         Layout after = next.get().plan().layout();
         List<AssignedNode> newcomers = newcomersOf(next.get());
         if (newcomers.isEmpty()) {
             announce(new Retiling(fixed + 1, after), next.get(), newcomers);
+            dealTurns(fixed + 1);
             return upTo;
         }
         long from = Math.max(Retiling.earliestJoining(fixed), upTo + 1);
@@ -187,6 +199,13 @@ final class GrantSender implements AutoCloseable {
                 before, newcomers.stream().map(AssignedNode::asPeer).toList());
         announce(new Retiling(from, after, Optional.of(joining)), next.get(), newcomers);
         return from;
+    }
+
+    private void dealTurns(long from) {
+        attemptLayout
+                .dealTurns()
+                .map(weights -> new Deal(from, weights))
+                .ifPresent(deal -> routes.forEach(route -> route.deals.add(deal)));
     }
 
     private List<AssignedNode> newcomersOf(NodeAssignment next) {
@@ -227,13 +246,16 @@ final class GrantSender implements AutoCloseable {
             boolean accepted = answer == StartAnswer.STARTED;
             while (accepted) {
                 LeasedGrant leasedGrant = route.grants.take();
-                List<Change> changes = Stream.generate(route.changes::poll)
-                        .takeWhile(Objects::nonNull)
-                        .toList();
+
                 accepted = callUntilAnswered(
                         node,
                         JobCalls.GRANT,
-                        new LeasedGrant(leasedGrant.run(), leasedGrant.grant(), leasedGrant.leases(), changes));
+                        new LeasedGrant(
+                                leasedGrant.run(),
+                                leasedGrant.grant(),
+                                leasedGrant.leases(),
+                                drain(route.changes),
+                                drain(route.deals)));
                 route.acknowledged.put(leasedGrant);
             }
             events.accept(droppedOut.apply("has lost its share of the job"));
@@ -243,6 +265,10 @@ final class GrantSender implements AutoCloseable {
             boolean suspect = diagnosis.outlook() != Diagnosis.Outlook.PASSING && refused.compareAndSet(false, true);
             events.accept(suspect ? new DriverEvent.Suspect(refusal, diagnosis.reason()) : refusal);
         }
+    }
+
+    private static <T> List<T> drain(Queue<T> queue) {
+        return Stream.generate(queue::poll).takeWhile(Objects::nonNull).toList();
     }
 
     /** Repeats a call until it is answered. Only the state machine gives up on a node, which ends in an interrupt. */

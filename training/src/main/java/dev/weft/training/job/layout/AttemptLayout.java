@@ -1,5 +1,6 @@
 package dev.weft.training.job.layout;
 
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.protocol.ProgressReport;
 import dev.weft.training.model.Model;
@@ -22,6 +23,7 @@ public final class AttemptLayout {
     private final IterationLog iterationLog;
     private final Map<Integer, Long> firstIterationByNodes = new ConcurrentHashMap<>();
     private NodeAssignment joined;
+    private final TurnDealer turnDealer = new TurnDealer();
     private List<NodeProcessId> considered;
     private Optional<NodeAssignment> successor = Optional.empty();
     private Optional<NodeAssignment> admitted = Optional.empty();
@@ -78,7 +80,19 @@ public final class AttemptLayout {
 
     public void hear(ProgressReport report) {
         observations.add(report.node(), report.profile(), report.exertion());
-        report.profile().ifPresent(profile -> iterationLog.add(observations.placeOf(report.node()), profile));
+        int place = observations.placeOf(report.node());
+        report.profile()
+                .flatMap(profile -> iterationLog.add(place, profile))
+                .ifPresent(lately -> turnDealer.add(place, lately));
+    }
+
+    /** The turns for the iterations that are being granted, if they are to be new. */
+    public Optional<TurnWeights> dealTurns() {
+        return turnDealer.deal(assignment().plan());
+    }
+
+    Hindsight hindsight() {
+        return Hindsight.of(iterationLog.times(), assignment().workers().size());
     }
 
     public AttemptTimes iterationTimes(long attempt) {

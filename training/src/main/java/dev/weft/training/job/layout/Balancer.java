@@ -5,6 +5,7 @@ import dev.weft.planner.ModelTooLargeException;
 import dev.weft.planner.Plan;
 import dev.weft.planner.Planner;
 import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.layout.ArithmeticProfile;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LayoutSkeleton;
@@ -16,8 +17,12 @@ import dev.weft.training.model.ModelException;
 import dev.weft.training.model.PlanningWatchdog;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -52,14 +57,29 @@ public final class Balancer {
 
     private static final double DISTRUST_KEPT = 0.9;
 
+    /** The least share of the busiest node's time that a move of tiles must have saved in hindsight. Less than that seldom lasts. */
+    private static final double SHIFT_GAIN_MIN = 0.15;
+
+    /** The same for shifting borders that line up, and for leaving a node out. Both give up far more. */
+    private static final double DRASTIC_GAIN_MIN = 0.3;
+
+    /** A whole tile passes through the slow node's links, which takes so many times as long as its processor time. */
+    private static final double EXCHANGE_COST = 2;
+
+    /** With fewer nodes it is seldom another one that is slowest each time, and a move is cheap. */
+    private static final int CROWD = 32;
+
     /** A better layout, and what it costs to change to it between two iterations. */
     public record Proposal(NodeAssignment assignment, double costSeconds, String reason) {}
 
     private final Program program;
     private final Geometry geometry;
+    private final boolean takesTurns;
 
     private long dueAt = Long.MIN_VALUE;
     private double distrust;
+    /** The places whose nodes have been given a thin layer for their slowness. */
+    private final Set<Integer> parked = new HashSet<>();
     /** The slowest node's time if the last proposal gives half of what it promised. */
     private double owedSeconds = Double.POSITIVE_INFINITY;
     /** How uneven the last search left the nodes. Where tiles are only a few blocks wide, another would do no better. */
@@ -68,10 +88,121 @@ public final class Balancer {
     public Balancer(Program program, Geometry geometry) {
         this.program = program;
         this.geometry = geometry;
+        this.takesTurns = ArithmeticProfile.of(program).takesTurns();
     }
 
     public boolean isDue(long now) {
         return now >= dueAt;
+    }
+
+    /** Whether changes wait for {@link Hindsight}. In 8 bits, dear links are a large part of a node's time, and their speed does not last. */
+    boolean needsHindsight(NodeAssignment present) {
+        return takesTurns
+                && present.workers().size() >= CROWD
+                && present.costs().areDear();
+    }
+
+    /** Whether leaving some places' nodes out would have paid lately. */
+    boolean wouldHavePaid(Hindsight hindsight, IntPredicate leftOut) {
+        return hindsight.gain(place -> leftOut.test(place) ? 0 : 1) >= DRASTIC_GAIN_MIN;
+    }
+
+    /** Works like the other {@code propose}, but in a crowd of nodes that take turns it heeds only slowness that has lasted. */
+    public Optional<Proposal> propose(
+            NodeAssignment present,
+            List<Machine> machines,
+            List<Long> bytesFree,
+            Supplier<Hindsight> past,
+            double secondsLeft,
+            long now) {
+        if (!needsHindsight(present)) {
+            return propose(present, machines, bytesFree, secondsLeft, now);
+        }
+        dueAt = now + GAP_MILLIS;
+        Hindsight hindsight = past.get();
+        List<Machine> lasting = Machine.levelled(machines);
+        boolean linedUp = present.plan().layout().linedUp();
+        Optional<Proposal> exchange =
+                linedUp ? exchange(present, lasting, bytesFree, hindsight, secondsLeft) : Optional.empty();
+        if (exchange.isPresent()) {
+            return exchange;
+        }
+        double gainMin = linedUp ? DRASTIC_GAIN_MIN : SHIFT_GAIN_MIN;
+        List<TileRebalancer.Cost> before = costs(present, lasting);
+        double mean = before.stream()
+                .mapToDouble(TileRebalancer.Cost::seconds)
+                .average()
+                .orElseThrow();
+        // Planning is dear, and no layout does better than one that brings every node down to the mean.
+        if (hindsight.gain(place -> Math.min(1, mean / before.get(place).seconds())) < gainMin) {
+            return Optional.empty();
+        }
+        return propose(present, lasting, bytesFree, secondsLeft, now).filter(proposal -> {
+            List<NodeLoad> after = proposal.assignment.plan().estimate().nodes();
+            return hindsight.gain(place ->
+                            after.get(place).busySeconds() / before.get(place).seconds())
+                    >= gainMin;
+        });
+    }
+
+    /** Has the nodes that were busiest exchange places with the quickest of those that hold only a thin layer. All borders stay. */
+    private Optional<Proposal> exchange(
+            NodeAssignment present,
+            List<Machine> machines,
+            List<Long> bytesFree,
+            Hindsight hindsight,
+            double secondsLeft) {
+        Layout layout = present.plan().layout();
+        List<NodeLoad> loads = present.plan().estimate().nodes();
+        IntToDoubleFunction speed =
+                place -> machines.get(layout.machines().get(place)).flops();
+        double usualFlops =
+                loads.stream().mapToDouble(NodeLoad::flops).average().orElseThrow();
+        double usualSpeed =
+                IntStream.range(0, loads.size()).mapToDouble(speed).sorted().toArray()[loads.size() / 2];
+        List<Integer> light = IntStream.range(0, loads.size())
+                .filter(place -> loads.get(place).flops() < usualFlops / 2)
+                .boxed()
+                .toList();
+        List<Integer> busiest = hindsight.busiestFirst();
+        List<Integer> relievers = busiest.reversed().stream()
+                .filter(place ->
+                        light.contains(place) && speed.applyAsDouble(place) >= usualSpeed && !parked.contains(place))
+                .toList();
+        List<Integer> slow = new ArrayList<>();
+        double gain = 0;
+        Hindsight rest = hindsight;
+        for (int place : busiest.stream()
+                .filter(place -> !light.contains(place))
+                .limit(relievers.size())
+                .toList()) {
+            double more = rest.gain(other -> other == place ? 0 : 1);
+            if (more < SHIFT_GAIN_MIN / 4) {
+                break;
+            }
+            gain += (1 - gain) * more;
+            rest = rest.without(place);
+            slow.add(place);
+        }
+        if (gain < SHIFT_GAIN_MIN) {
+            return Optional.empty();
+        }
+        Layout exchanged = layout;
+        for (int index = 0; index < slow.size(); index++) {
+            exchanged = TileRebalancer.exchanged(exchanged, slow.get(index), relievers.get(index));
+        }
+        Plan plan = Planner.price(program, exchanged, machines, present.costs());
+        NodeAssignment next = present.with(plan, machines);
+        double cost = PLANNING_SECONDS + EXCHANGE_COST * moveSeconds(layout, next);
+        if (!hasRoomToMove(present, plan, bytesFree) || gain * Math.min(secondsLeft, 2 * hindsight.seconds()) < cost) {
+            return Optional.empty();
+        }
+        parked.addAll(slow);
+        return Optional.of(new Proposal(
+                next,
+                cost,
+                "nodes that stay slow take the thin layers, which would have saved %.0f%% of the last %.0f s"
+                        .formatted(100 * gain, hindsight.seconds())));
     }
 
     /**
@@ -206,7 +337,8 @@ public final class Balancer {
         Layout after = next.plan().layout();
         double[] bytes = new double[after.nodeCount()];
         double weightBytes = 0;
-        for (int home = 0; home < after.homes().size(); home++) {
+        // The homes of thin matrices come last, and a layout may have none.
+        for (int home = 0; home < Math.min(before.homes().size(), after.homes().size()); home++) {
             for (Tile old : before.homes().get(home).tiles()) {
                 weightBytes += old.rect().bytes();
                 for (Tile tile : after.homes().get(home).tiles()) {

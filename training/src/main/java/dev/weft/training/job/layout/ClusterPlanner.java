@@ -239,8 +239,7 @@ public final class ClusterPlanner {
     private static List<Machine> besideChecks(Model model, List<Machine> machines) {
         long forChecks = Scorer.bytesBorrowedByChecksOf(model);
         return machines.stream()
-                .map(machine ->
-                        new Machine(machine.flops(), machine.cores(), Math.max(0, machine.memoryBytes() - forChecks)))
+                .map(machine -> machine.withMemoryBytes(Math.max(0, machine.memoryBytes() - forChecks)))
                 .toList();
     }
 
@@ -427,7 +426,8 @@ public final class ClusterPlanner {
                 .map(candidate -> new Machine(
                         speeds.getOrDefault(candidate.member.id(), usual),
                         candidate.capacity.threads(),
-                        memory.applyAsLong(candidate.capacity)))
+                        memory.applyAsLong(candidate.capacity),
+                        candidate.member.rack()))
                 .toList();
     }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** The times of an attempt's latest iterations on each of its nodes. The more nodes there are, the fewer iterations it holds. */
 public final class IterationLog {
@@ -28,8 +29,12 @@ public final class IterationLog {
         latest = Arrays.copyOf(latest, nodes);
     }
 
-    /** @param total all that the node had done when it finished some iteration */
-    public synchronized void add(int place, RunProfile total) {
+    /**
+     * Returns what the node has done in the iterations since its last report, if it has finished any.
+     *
+     * @param total all that the node had done when it finished some iteration
+     */
+    public synchronized Optional<RunProfile> add(int place, RunProfile total) {
         RunProfile lately = latest[place] == null ? total : total.since(latest[place]);
         if (lately.iterations() > 0) {
             latest[place] = total;
@@ -38,6 +43,7 @@ public final class IterationLog {
         if (times.size() > Math.min(ENTRIES_MAX, ENTRIES_PER_NODE_MAX * latest.length)) {
             times.removeFirst();
         }
+        return Optional.of(lately).filter(_ -> lately.iterations() > 0);
     }
 
     public synchronized List<IterationTime> times() {

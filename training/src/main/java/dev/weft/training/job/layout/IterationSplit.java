@@ -24,8 +24,8 @@ public record IterationSplit(
         return arithmetic + links + slowestNode + roundTrip + shifts;
     }
 
-    /** Splits each iteration that every node which had joined by then has reported on, in order. */
-    public static List<IterationSplit> of(List<IterationTime> times) {
+    /** The reports on each iteration that every node which had joined by then has reported on. */
+    static NavigableMap<Long, List<IterationTime>> byIteration(List<IterationTime> times) {
         Map<Integer, Long> firstIterations = times.stream()
                 .collect(Collectors.toMap(
                         IterationTime::place, time -> time.iteration() - time.iterations() + 1, Math::min));
@@ -47,6 +47,12 @@ public record IterationSplit(
                         != firstIterations.values().stream()
                                 .filter(first -> first <= entry.getKey())
                                 .count());
+        return byIteration;
+    }
+
+    /** Splits each iteration that every node which had joined by then has reported on, in order. */
+    public static List<IterationSplit> of(List<IterationTime> times) {
+        NavigableMap<Long, List<IterationTime>> byIteration = byIteration(times);
         double[] quiet = byIteration.values().stream()
                 .filter(nodes -> !shifted(nodes))
                 .mapToDouble(IterationSplit::waitOfAll)

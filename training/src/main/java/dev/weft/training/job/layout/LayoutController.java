@@ -179,7 +179,10 @@ public final class LayoutController {
         }
         speeds.learn(lasting);
         List<String> laggards = laggardsDue(attemptLayout, present.workers(), lasting, now);
-        if (laggards.isEmpty() || !present.repaysAnAttempt(secondsLeft) || !evictionBudget.record(laggards, now)) {
+        if (laggards.isEmpty()
+                || !present.repaysAnAttempt(secondsLeft)
+                || !wouldHavePaid(attemptLayout, laggards)
+                || !evictionBudget.record(laggards, now)) {
             return Optional.empty();
         }
         List<NodeProcessId> offered = attemptLayout.considered();
@@ -191,6 +194,14 @@ public final class LayoutController {
                 });
     }
 
+    private static boolean wouldHavePaid(AttemptLayout attemptLayout, List<String> laggards) {
+        NodeAssignment present = attemptLayout.assignment();
+        return !attemptLayout.balancer.needsHindsight(present)
+                || attemptLayout.balancer.wouldHavePaid(
+                        attemptLayout.hindsight(),
+                        place -> laggards.contains(present.workers().get(place).id()));
+    }
+
     private Optional<Advice> rebalance(
             AttemptLayout attemptLayout, List<Machine> forecast, double secondsLeft, long now) {
         NodeAssignment present = attemptLayout.assignment();
@@ -200,6 +211,7 @@ public final class LayoutController {
                         present,
                         forecast,
                         clusterPlanner.bytesFree(job, present.workers(), attemptLayout.bytesForChecks),
+                        attemptLayout::hindsight,
                         secondsLeft,
                         now)
                 .map(proposal -> {

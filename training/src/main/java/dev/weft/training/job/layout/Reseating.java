@@ -27,6 +27,8 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
     /** How much slower than the best a layout may be, for the sake of keeping tiles. */
     private static final double TOLERANCE = 1.03;
 
+    private static final double SPARE_SHARE = 0.1;
+
     /**
      * Lays out a new attempt. Spares take the vacant places, and the neighbours share those that are left.
      *
@@ -43,7 +45,10 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
         line.replaceAll(machine -> machine == VACANT && !spares.isEmpty() ? spares.removeFirst() : machine);
 
         Optional<Plan> kept = keeping(before.withMachines(line));
-        boolean wantsNoMore = spares.isEmpty() || line.size() == geometry.nodes();
+        // Grids that line up leave a few nodes over as it is.
+        boolean wantsNoMore = spares.isEmpty()
+                || (before.linedUp() && spares.size() < SPARE_SHARE * line.size())
+                || line.size() == geometry.nodes();
         if (kept.isPresent()
                 && wantsNoMore
                 && (!line.contains(VACANT) || losesOnlyTheirShare(kept.get(), before, line))) {

@@ -81,9 +81,7 @@ public final class SpeedObservations {
         for (int place = 0; place < speeds.size(); place++) {
             Machine machine = nodeAssignment.machine(place);
             double flops = speeds.get(place).orElse(machine.flops());
-            machines.set(
-                    nodeAssignment.plan().layout().machines().get(place),
-                    new Machine(flops, machine.cores(), machine.memoryBytes()));
+            machines.set(nodeAssignment.plan().layout().machines().get(place), machine.withFlops(flops));
         }
         return Optional.of(machines);
     }

@@ -3,6 +3,7 @@ package dev.weft.simulation.training.world;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.executor.Activity;
 import dev.weft.executor.BlockExecutor;
+import dev.weft.executor.Deal;
 import dev.weft.executor.ForwardSpec;
 import dev.weft.executor.FrozenVersion;
 import dev.weft.executor.Retiling;
@@ -101,6 +102,11 @@ final class ToyEngine implements BlockExecutor {
             } catch (RuntimeException e) {
                 return Optional.of(e);
             }
+        }
+
+        @Override
+        public void deal(Deal deal) {
+            // Turns change nothing that this engine shows.
         }
 
         @Override
