@@ -20,6 +20,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Equal bits within a release](equal-bits-within-a-release.md) | What an upgrade keeps, and which code that let go |
 | [A sparse spool](sparse-spool.md) | How the sample stays as small as its rows, and why one scan serves every pass |
 | [Large joins in slices](source-slices.md) | How a source is read when its joins are far larger than memory |
+| [Drawing before the join](drawing-before-the-join.md) | How a night joins only the rows that it needs, and how other joins are partitioned |
 | [Keeping what was drawn](kept-samples.md) | How a scan outlasts its nodes and its leader |
 | [One pass](one-pass.md) | How one scan gives the batches, the held-out rows and the counts, though rows repeat |
 | [Series and free text](series-and-text.md) | How readings in their order, and words, become inputs |

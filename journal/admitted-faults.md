@@ -48,7 +48,7 @@ What was *not seen again* has no known cause that is left, and nothing that a te
 | 39 | Warming up the kernels ran into its limit | Not seen again | It cost only time |
 | 40 | A dead member kept a broken source retrying | Fixed | [Details](bugs/dead-member-kept-a-broken-source-retrying.md) |
 | 41 | A source that never ends is only reported | Limit | It cannot be told from a long sort. [A stop](bugs/stop-waited-for-the-next-scan.md) and [an interval](bugs/interval-was-ignored-while-a-job-waited.md) now end it |
-| 42 | A source that is joined by text is not sliced | Open | [Details](bugs/source-joined-by-text-is-not-sliced.md) |
+| 42 | A source that is joined by text is not sliced | Fixed | [Details](bugs/source-joined-by-text-is-not-sliced.md) |
 | 43 | Keys, damaged catalogs, old connectors and one statement's list of files grow without a bound | Fixed, with limits | [Connectors are shut down](bugs/each-new-key-leaked-a-connector.md). Keys are the model's data, and only an operator may delete a damaged catalog. The list of files has no bound but the heap's guard, which we have not tried on it |
 | 44 | A command waits for ever if only its own connection is dropped, and JDBC tries for two minutes | Limit | A command is promised to give up on a silent gateway, and to wait for one that answers. The driver is Trino's |
 | 45 | A far-off clock hid a node's memory | Fixed | [Details](bugs/far-off-clock-hid-a-nodes-memory.md) |

@@ -37,4 +37,4 @@ time, since each slice builds before it probes. Two slices at once would fill th
 
 ## Limits
 
-Ranges are halved by value, so keys with a few huge outliers give slices that are too large. Keys that are text are not sliced. The query that finds the commonest values of a category with more than 8,192 of them runs whole.
+Ranges are now used only where the tables are stored in their order. Other keys, and sources with an `id`, go [another way](drawing-before-the-join.md). The query that finds the commonest values of a category with more than 8,192 of them runs whole.

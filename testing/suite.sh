@@ -12,7 +12,7 @@ logs=$build/test-logs
 # Each module is a part, and so is each package of the acceptance tests. A part runs its classes in one JVM and in the order of their
 # names, so the same classes share a cluster in the same order in every run. An acceptance test that is named here is a part by itself.
 # The parts that are named here start first, and are listed from the longest on. The others take under a minute.
-long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCatalogsTest AttachedSourcesTest StoreFaultsTest ChangingModelsTest acceptance-lake acceptance-feed acceptance-models PromisesTest
+long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCatalogsTest AttachedSourcesTest StoreFaultsTest ChangingModelsTest acceptance-lake acceptance-feed acceptance-models PromisesTest StagedSourcesTest
     cluster OperatorTest LoadTest GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-programs acceptance-security ModelContentsTest
     acceptance-analysts testing-simulation DurabilityTest acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest
     OtherPeoplesFilesTest acceptance-documents StuckWorkTest ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest

@@ -933,7 +933,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The working memory of ended threads piles up for as long as half an hour](scratch-of-ended-threads-piles-up.md) |  | fixed |
 | PROMISE | [A dedicated gateway of under 1.3 GB refused to import vectors of over 1 MB](small-dedicated-gateway-refused-vectors.md) |  | fixed |
 | PROMISE | [A small node of many cores refused a statement of many stages](small-node-of-many-cores-refused-many-stages.md) | O10 | fixed |
-| PROMISE | [A source whose large joins have only text keys is not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | **open** |
+| PROMISE | [A source whose large joins had only text keys was not scanned in slices](source-joined-by-text-is-not-sliced.md) |  | fixed |
 | PROMISE | [A stranger's silent connections to a node's port stopped writes and training](strangers-filled-the-ports-between-nodes.md) | G20 | fixed |
 | PROMISE | [`OPTIMIZE` refused a table that held a row which would be refused as a new one](table-with-a-huge-row-could-not-be-optimized.md) |  | fixed |
 | PROMISE | [A page or a row of an attached file that was too large for the node failed queries that would not have read it](unread-page-of-an-attached-file-failed-a-query.md) |  | fixed |

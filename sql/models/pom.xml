@@ -25,9 +25,5 @@
       <artifactId>weft-testkit</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.weft</groupId>
-      <artifactId>weft-known-bugs</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -27,13 +27,13 @@ public record ConstantLoss(float mean, float deviation) {
             return new Labels(new double[2 * Math.max(POWERS, encoding.labelWidth())]);
         }
 
-        public void addClass(int position, double weight) {
-            sums[2 * position] += weight;
-            sums[2 * position + 1] += weight * weight;
+        public void addClass(int position, double weight, long rows) {
+            sums[2 * position] += weight * rows;
+            sums[2 * position + 1] += weight * weight * rows;
         }
 
-        public void addQuantity(double label, double weight) {
-            double term = weight;
+        public void addQuantity(double label, double weight, long rows) {
+            double term = weight * rows;
             for (int power = 0; power < POWERS; power++, term *= label) {
                 sums[2 * power] += term;
                 sums[2 * power + 1] += term * weight;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -58,8 +59,28 @@ public record Encoding(
 
     private static final int TERMS_GUESS = 32;
 
-    /** The column by which batches are audited, and its SQL type. */
-    public record Id(String column, String type) {}
+    /**
+     * The column by which batches are audited, and its SQL type.
+     *
+     * @param sample is present if the id decides where in the order a row is, so that rows can be drawn before the source's joins
+     */
+    public record Id(
+            String column,
+            String type,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<IdSample> sample) {
+        public Id(String column, String type) {
+            this(column, type, Optional.empty());
+        }
+    }
+
+    /**
+     * The sample of ids that an encoding was fitted to.
+     *
+     * @param oneIn how many of the source's rows there were for each of its own
+     * @param rowsOfClasses in the source, as far as it shows them
+     * @param leftOutShare the rows that a holdout's condition kept from the fit, for each fitted one
+     */
+    public record IdSample(long oneIn, SortedMap<String, Long> rowsOfClasses, double leftOutShare) {}
 
     /**
      * A row of {@code m.inputs}. A value x is fed as {@code (x - mean) / scale}.
@@ -85,6 +106,32 @@ public record Encoding(
                 split,
                 exampleBytes,
                 reports,
+                sampleWeight,
+                exactHashes,
+                crosses,
+                weightExponent);
+    }
+
+    public boolean isDrawnById() {
+        return id.flatMap(Id::sample).isPresent();
+    }
+
+    /** This encoding of a sample, for its whole source. */
+    public Encoding drawnById(IdSample sample) {
+        Id own = id.orElseThrow();
+        String words = "draws the rows; all figures are estimated from a sample of the ids";
+        return new Encoding(
+                features,
+                target,
+                Optional.of(new Id(own.column, own.type, Optional.of(sample))),
+                rows * sample.oneIn,
+                skippedRows * sample.oneIn,
+                storedRows,
+                holdout,
+                exampleBytes,
+                reports.stream()
+                        .map(report -> report.role().equals("id") ? report.encodedAs(words, 0) : report)
+                        .toList(),
                 sampleWeight,
                 exactHashes,
                 crosses,

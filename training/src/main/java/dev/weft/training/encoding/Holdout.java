@@ -92,8 +92,12 @@ public record Holdout(
         return types;
     }
 
+    public static long saltOf(long seed) {
+        return RowHashes.combine(SALT, seed);
+    }
+
     public boolean takes(long rowHash) {
-        long mixed = RowHashes.combine(RowHashes.combine(SALT, seed), rowHash);
+        long mixed = RowHashes.combine(saltOf(seed), rowHash);
         return (mixed >>> 11) * 0x1p-53 < share;
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.training.encoding;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -55,6 +56,17 @@ public record RowCounts(
         other.unknownValues.forEach((column, count) -> sums.merge(column, count, Long::sum));
         return new RowCounts(
                 rows + other.rows, unlabelled + other.unlabelled, unknownLabels + other.unknownLabels, sums);
+    }
+
+    /** These counts of a sample, for a source with so many times its rows. */
+    public RowCounts times(long oneIn) {
+        return new RowCounts(
+                rows * oneIn,
+                unlabelled * oneIn,
+                unknownLabels * oneIn,
+                Maps.transformValues(unknownValues, count -> count * oneIn),
+                drifted,
+                constantLoss);
     }
 
     /** The rows that training cannot learn from. */

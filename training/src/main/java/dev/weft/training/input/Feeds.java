@@ -20,8 +20,11 @@ import java.util.function.LongFunction;
  * failure comes from the cluster, and the call may be repeated.
  */
 public interface Feeds {
-    /** @param scanCoreSeconds how long the source took to read, times the cores of the nodes that read it */
-    record Fitted(Encoding encoding, double scanCoreSeconds) {}
+    /**
+     * @param leftOut the rows that a holdout's condition has kept from the fit
+     * @param scanCoreSeconds how long the source took to read, times the cores of the nodes that read it
+     */
+    record Fitted(Encoding encoding, RowCounts leftOut, double scanCoreSeconds) {}
 
     /**
      * Fixes a query at a pinned snapshot and the present time, and refuses one that is not repeatable. It runs on a
@@ -48,14 +51,12 @@ public interface Feeds {
     }
 
     /**
-     * Reads the whole source once and decides how its columns become numbers. It runs on a gateway.
+     * Reads the source once and decides how its columns become numbers. It runs on a gateway.
      *
+     * @param marked see {@link dev.weft.training.model.ModelDefinition#markedSource}
      * @param holdout the features are not fitted to the ids that this takes
      */
-    Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout);
-
-    /** Scans a source for how well its rows fit an encoding. It runs on a gateway. */
-    RowCounts census(FrozenQuery source, Encoding encoding);
+    Fitted fit(FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout);
 
     /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
     long countRows(FeedSpec spec);
@@ -66,6 +67,11 @@ public interface Feeds {
      * @param scanCoreSeconds as it was when the encoding was {@linkplain #fit fitted}, or 0 if that is not known
      */
     LongFunction<SamplingForecast> forecast(FeedSpec spec, double scanCoreSeconds, int nodes, int cores);
+
+    /** How the first scan for some iterations would read the source. */
+    default SourceWay wayOf(FeedSpec spec, long first, long iterations, int nodes) {
+        return SourceWay.WHOLE;
+    }
 
     /** Opens a job's feed, on the gateway that drives the job. The feed does no work until it is asked for a spool. */
     Feed open(FeedSpec spec, Drawings drawings);

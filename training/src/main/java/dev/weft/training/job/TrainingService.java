@@ -17,6 +17,7 @@ import dev.weft.store.Store;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.input.SamplingTally;
+import dev.weft.training.input.SourceWay;
 import dev.weft.training.job.agent.Agents;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.driver.Drivers;
@@ -222,6 +223,12 @@ public final class TrainingService implements AutoCloseable {
                 model.inputs().scanCoreSeconds(),
                 machines.size(),
                 machines.stream().mapToInt(Machine::cores).sum());
+    }
+
+    /** How a run would read its source, as the optimizer expects. */
+    public SourceWay wayOfSampling(Model model, Snapshot snapshot, long first, long iterations, int nodes) {
+        FrozenQuery source = feeds.freeze(model.definition().trainingSource(), snapshot);
+        return feeds.wayOf(new TrainingRecipe(0, model, source).feedSpec(store), first, iterations, nodes);
     }
 
     private static Optional<Receipt> alreadyOrdered(Snapshot snapshot, Model model, TrainRequest trainRequest) {

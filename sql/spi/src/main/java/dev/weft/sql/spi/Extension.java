@@ -2,6 +2,7 @@ package dev.weft.sql.spi;
 
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.PageCodec;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.table.TableProvider;
@@ -56,6 +57,9 @@ public interface Extension {
 
     /** The engine calls this once on every node, before it accepts work. */
     default void nodeStarted(RowExpressions expressions) {}
+
+    /** It is called at the same time. */
+    default void pagesAreWrittenBy(PageCodec codec) {}
 
     /** The engine calls this once on each gateway, before it accepts clients. */
     default void gatewayStarted(InternalQueries queries) {}

@@ -37,6 +37,7 @@ import dev.weft.sql.trino.guard.SessionProperties;
 import dev.weft.sql.trino.guard.SystemGuard;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.internal.CompiledExpressions;
+import dev.weft.sql.trino.internal.CompressedPages;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.mend.ClockMends;
 import dev.weft.sql.trino.nodes.LiveNodes;
@@ -66,6 +67,7 @@ import io.trino.metadata.SessionPropertyManager;
 import io.trino.security.AccessControlManager;
 import io.trino.server.PluginInstaller;
 import io.trino.server.StartupStatus;
+import io.trino.spi.block.BlockEncodingSerde;
 import io.trino.spi.type.TypeDescriptor;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -167,6 +169,8 @@ public final class SqlEngine implements AutoCloseable {
 
         RowExpressions expressions = new CompiledExpressions(engine.trino);
         extensions.forEach(extension -> extension.nodeStarted(expressions));
+        var pages = new CompressedPages(engine.part(BlockEncodingSerde.class));
+        extensions.forEach(extension -> extension.pagesAreWrittenBy(pages));
         engine.part(TaskService.class).serve(node);
         if (node.self().gateway()) {
             engine.startGateway();

@@ -70,6 +70,7 @@ import dev.weft.sql.trino.plan.Optimizers;
 import dev.weft.sql.trino.plan.PatternStatistics;
 import dev.weft.sql.trino.plan.RepeatableProperty;
 import dev.weft.sql.trino.plan.RestartableProcedures;
+import dev.weft.sql.trino.plan.StageSources;
 import dev.weft.sql.trino.plan.StreamingPlanner;
 import dev.weft.sql.trino.plan.ViewBarriers;
 import dev.weft.sql.trino.preempt.QueryInspector;
@@ -294,6 +295,7 @@ final class TrinoModules {
         binder.bind(PlanOptimizersFactory.class).to(Optimizers.class).in(Singleton.class);
         binder.bind(AnalyzerFactory.class).to(AssignmentAnalyzers.class).in(Singleton.class);
         binder.bind(OneResult.class).in(Singleton.class);
+        binder.bind(StageSources.class).in(Singleton.class);
         binder.bind(EncodeResult.class).in(Singleton.class);
         binder.bind(StatementRewrite.class)
                 .toProvider(EncodeResult.PlainRewrites.class)

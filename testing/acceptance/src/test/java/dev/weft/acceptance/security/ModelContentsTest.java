@@ -56,7 +56,7 @@ final class ModelContentsTest {
                     "weights weights_live biases biases_live embedding_weights embedding_weights_live optimizer_state",
             "what follows from that", "predict explain_prediction evaluate thresholds feature_importance",
             "how training went", "history iterations trials placement traffic trace",
-            "nothing without a secret of the system's", "feed_scan sealed_source",
+            "nothing without a secret of the system's", "feed_scan feed_stage sealed_source",
             "generated rows", "generate_customers generate_examples generate_lanes generate_sensors generate_shipments",
             "nothing of models", "encode_rows read_parquet_upload read_text_upload run_command");
 

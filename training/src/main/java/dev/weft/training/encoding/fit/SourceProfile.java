@@ -127,9 +127,8 @@ public final class SourceProfile {
         int[] counted =
                 Arrays.stream(all).filter(row -> !roles.isWeightless(page, row)).toArray();
         weightlessRows += all.length - counted.length;
-        int[] labelled = Arrays.stream(counted)
-                .filter(row -> !roles.hasLabel() || isLabel(page.column(roles.label()), row))
-                .toArray();
+        int[] labelled =
+                Arrays.stream(counted).filter(row -> isLabelled(page, row)).toArray();
         skippedRows += counted.length - labelled.length;
         RowPage viewed = roles.view(page);
         List<Cells> takenApart = Stream.concat(roles.texts().stream(), roles.series().stream())
@@ -173,6 +172,13 @@ public final class SourceProfile {
         }
         if (roles.hasLabel() && roles.regression()) {
             addFeature(roles.label(), page, labelled, weights);
+        }
+        if (roles.hasId()) {
+            long[] ids = new long[page.size()];
+            page.column(roles.id()).hashes(ids);
+            Arrays.stream(labelled)
+                    .filter(row -> !page.column(roles.id()).isNull(row))
+                    .forEach(row -> summaries.get(roles.id()).keys().add(KeyEncoder.keyOf(ids[row])));
         }
         for (int column : roles.features()) {
             if (roles.embedded().contains(column) || roles.columns().get(column).kind() == SourceColumn.Kind.CATEGORY) {
@@ -318,6 +324,10 @@ public final class SourceProfile {
 
     long skippedRows() {
         return skippedRows;
+    }
+
+    boolean isLabelled(RowPage page, int row) {
+        return !roles.hasLabel() || isLabel(page.column(roles.label()), row);
     }
 
     private boolean isLabel(Cells labels, int row) {

@@ -74,6 +74,15 @@ final class ValueCounts {
         }
     }
 
+    /** Adds another's values with counts of 0. */
+    void addValuesOf(ValueCounts other) {
+        if (other.overflowed()) {
+            counts = null;
+        } else {
+            other.counts.keySet().forEach(value -> tally(value, 0));
+        }
+    }
+
     Optional<Map<String, Long>> counts() {
         return Optional.ofNullable(counts);
     }

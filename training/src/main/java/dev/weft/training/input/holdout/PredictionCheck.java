@@ -15,6 +15,7 @@ import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.scan.DrawById;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
@@ -92,7 +93,8 @@ public record PredictionCheck(ScanRunner scans, Store store, Scorers scorers, So
         var sample = new SourceScan.Sample(
                 encoding.columns(),
                 gainedValues(before.encoding(), encoding),
-                Math.clamp(VECTOR_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, ROWS));
+                Math.clamp(VECTOR_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, ROWS),
+                DrawById.of(encoding).map(DrawById::fittedRows));
         List<FileRef> files;
         try (ScanResult scan = scans.run(source, sample)) {
             files = scan.sealLowest(sample, lease);

@@ -16,13 +16,23 @@ import dev.weft.training.encoding.RowHashes;
  * the content's <em>home</em>. Where no row repeats, a scan can therefore pick out some segments without talking to anyone.
  *
  * @param segmentBits a pass has two to this power segments
+ * @param byId whether the hash is of a row's id instead. All its copies then stay at home, and a segment has a {@linkplain #quotaBefore quota}
  */
-public record Shuffle(long seed, int segmentBits) {
+public record Shuffle(long seed, int segmentBits, boolean byId) {
+    /** Small segments let a job join few more rows than it needs. */
+    private static final int ROWS_OF_A_SEGMENT_BY_ID = IdRange.SAMPLE_ROWS / 8;
+
+    private static final int SMALL_SEGMENT_BITS_MAX = 12;
+
     private static final long SINGLE_SEGMENT_BYTES_MAX = 256L << 20;
     private static final long SEGMENT_BYTES_MAX = 32L << 20;
 
     /** Narrow rows count as this many bytes wide, which bounds the arrays that sort a segment. */
     private static final int ROW_BYTES_MIN = 128;
+
+    public Shuffle(long seed, int segmentBits) {
+        this(seed, segmentBits, false);
+    }
 
     /**
      * The shuffle for a source of this size. Nearly equal row counts mostly give the same one, so a scan can start from
@@ -30,10 +40,11 @@ public record Shuffle(long seed, int segmentBits) {
      */
     public static Shuffle of(long seed, long rows, Encoding encoding) {
         long bytes = rows * rowBytes(encoding);
-        if (bytes <= SINGLE_SEGMENT_BYTES_MAX) {
-            return new Shuffle(seed, 0);
-        }
-        return new Shuffle(seed, Long.SIZE - Long.numberOfLeadingZeros(Math.ceilDiv(bytes, SEGMENT_BYTES_MAX) - 1));
+        int bits = bytes <= SINGLE_SEGMENT_BYTES_MAX
+                ? 0
+                : Long.SIZE - Long.numberOfLeadingZeros(Math.ceilDiv(bytes, SEGMENT_BYTES_MAX) - 1);
+        int byId = Math.min(SMALL_SEGMENT_BITS_MAX, IdRange.bitsFor(rows, ROWS_OF_A_SEGMENT_BY_ID));
+        return encoding.isDrawnById() ? new Shuffle(seed, Math.max(bits, byId), true) : new Shuffle(seed, bits);
     }
 
     /** No source with more rows than this is shuffled like one with the given number. */
@@ -66,8 +77,27 @@ public record Shuffle(long seed, int segmentBits) {
         if (singleSegment()) {
             return 0;
         }
-        long hash = RowHashes.combine(RowHashes.combine(RowHashes.combine(seed, 0), content), copy);
-        return (int) (hash >>> (Long.SIZE - segmentBits));
+        long hash = RowHashes.combine(RowHashes.combine(seed, 0), content);
+        return (int) ((byId ? hash : RowHashes.combine(hash, copy)) >>> (Long.SIZE - segmentBits));
+    }
+
+    /** The ids that are dealt to some segments. */
+    IdRange idsOf(SegmentRange range) {
+        long each = IdRange.ALL >> segmentBits;
+        return new IdRange(RowHashes.combine(seed, 0), (range.first() & (segments() - 1)) * each, range.size() * each);
+    }
+
+    /**
+     * Where a segment begins, if all feed equally many of a pass's examples. Nothing need then be known of the segments before it. One that has
+     * a few more leaves them out, others in each pass, and one that has fewer repeats some.
+     *
+     * @param number of the segment, counted on from one pass into the next
+     */
+    public long quotaBefore(long number, long examples) {
+        long segment = number & (segments() - 1);
+        return (number >> segmentBits) * examples
+                + segment * (examples >> segmentBits)
+                + Math.min(segment, examples & (segments() - 1));
     }
 
     /**

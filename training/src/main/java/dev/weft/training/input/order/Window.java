@@ -28,4 +28,14 @@ public record Window(Shuffle shuffle, SegmentRange segments) {
     public double share() {
         return (double) size() / shuffle.segments();
     }
+
+    /** Those of its rows, if they are drawn by their ids. */
+    public IdRange ids() {
+        return shuffle.idsOf(segments);
+    }
+
+    /** Where a slot begins by its {@linkplain Shuffle#quotaBefore quota}. */
+    public long quotaBefore(int slot, long examples) {
+        return shuffle.quotaBefore(segments.first() + slot, examples);
+    }
 }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /**
  * Takes every row for a first copy. It encodes those that are trained on and whose home is in their window, hands on those that are held out, and
@@ -25,6 +26,7 @@ final class DrawCollector implements KeptCollector {
 
     private final SourceScan.Draw draw;
     private final DrawRules rules;
+    private final Optional<DrawById> pilots;
     private final Optional<HeldOutUse> heldOut;
     private final SpoolPieceWriter drawn;
     private final SpoolPieceWriter hashes;
@@ -36,6 +38,7 @@ final class DrawCollector implements KeptCollector {
         this.draw = draw;
         this.heldOut = heldOut;
         rules = new DrawRules(draw);
+        pilots = DrawById.of(draw.encoding());
         total = DrawResult.none(draw, draw.examples().keyCounters());
         keys = total.keys();
         drawn = shelves.open(Shelves.Shelf.ROWS, Math.max(1, draw.examples().slots()));
@@ -78,8 +81,10 @@ final class DrawCollector implements KeptCollector {
         public void add(RowPage read) {
             DrawnPage page = reader.read(read);
             if (draw.counting()) {
-                counter.add(page.rows(), reader.examples.rowsWithWeight(page.rows()));
-                meter.add(page.rows(), page.usable());
+                UnaryOperator<int[]> counted = pilots.map(own -> own.ofAllRows().among(reader.idsOf(page.rows())))
+                        .orElse(all -> all);
+                counter.add(page.rows(), counted.apply(reader.examples.rowsWithWeight(page.rows())));
+                meter.add(page.rows(), counted.apply(page.usable()));
             }
             boolean[] held = new boolean[page.usable().length];
             long added = 0;
@@ -101,28 +106,29 @@ final class DrawCollector implements KeptCollector {
         private int count(DrawnPage page, int at, boolean held) {
             Lot lot = page.lots()[at];
             int portions = rules.portionsOf(lot);
-            own.counts().addRows(lot, portions, held ? 0 : 1, held ? 1 : 0);
+            long times = pilots.isPresent() ? pilots.get().timesOf(lot.label(), page.places()[at]) : 1;
+            own.counts().addRows(lot, portions, held ? 0 : times, held ? times : 0);
             if (lot.side() == Lot.Side.HELD_OUT) {
-                own.heldOut()[lot.label()]++;
+                own.heldOut()[lot.label()] += times;
                 return 0;
             }
-            own.byCopy()[lot.label()] += lot.side() == Lot.Side.BY_COPY ? 1 : 0;
+            own.byCopy()[lot.label()] += lot.side() == Lot.Side.BY_COPY ? times : 0;
             float weight = rules.weightOf(lot);
-            candidates++;
+            candidates += times;
             heaviest = Math.max(heaviest, weight);
             if (weight != 1) {
-                own.candidates().weights().add(weight);
-                own.candidates().weights().add(-1);
+                own.candidates().weights().addProduct(weight, (double) times);
+                own.candidates().weights().add((double) -times);
             }
             if (classified) {
-                own.labels().addClass(lot.label(), weight);
+                own.labels().addClass(lot.label(), weight, times);
             } else {
-                own.labels().addQuantity(page.labels()[at], weight);
+                own.labels().addQuantity(page.labels()[at], weight, times);
             }
             if (held || !rules.spools()) {
                 return 0;
             }
-            own.counts().place(rules.stratumOf(lot), rules.windowOf(lot), page.contents()[at], 0, portions);
+            own.counts().place(rules.stratumOf(lot), rules.windowOf(lot), page.places()[at], 0, portions);
             return portions;
         }
 
@@ -147,7 +153,7 @@ final class DrawCollector implements KeptCollector {
                 if (lot.side() != Lot.Side.HELD_OUT) {
                     ofCandidates[count++] = page.usable()[at];
                 }
-                int slot = held[at] ? -1 : rules.slotOf(lot, page.contents()[at]);
+                int slot = held[at] ? -1 : rules.slotOf(lot, page.places()[at]);
                 if (slot >= 0) {
                     payload.clear();
                     reader.examples.write(rules.examples.payload(), page.rows(), page.usable()[at], payload);

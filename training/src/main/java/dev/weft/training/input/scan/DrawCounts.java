@@ -55,6 +55,17 @@ public record DrawCounts(
         inside[stratum] += window.segments().contains(window.shuffle(), segment) ? count : 0;
     }
 
+    /** Says where each window lies if its segments have quotas, whatever has been counted in them. */
+    void placeByQuota(SourceScan.Examples drawn) {
+        long[] ofStrata = drawn.strata().sums(examples);
+        for (int stratum = 0; stratum < drawn.windows().size(); stratum++) {
+            Window window = drawn.windows().get(stratum);
+            long start = window.quotaBefore(0, ofStrata[stratum]);
+            before[stratum] = start - window.segments().firstPass(window.shuffle()) * ofStrata[stratum];
+            inside[stratum] = window.quotaBefore(window.size(), ofStrata[stratum]) - start;
+        }
+    }
+
     /** Counts the examples that a hash gains if it has {@code to} in place of {@code from}, each in its own segment. */
     void spread(int stratum, Window window, long content, long from, long to) {
         if (window.shuffle().singleSegment()) {

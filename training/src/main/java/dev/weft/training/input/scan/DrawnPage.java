@@ -4,6 +4,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.input.order.IdRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -15,14 +16,17 @@ import java.util.stream.IntStream;
  *
  * @param rows without a column that marks the held-out ones
  * @param usable the rows that have a label, in order. The other arrays have an element for each of them
+ * @param places the hashes that decide a row's segment and rank: its content, or its id's if the model is drawn by that
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-record DrawnPage(RowPage rows, int[] usable, double[] labels, long[] contents, Lot[] lots) {
+record DrawnPage(RowPage rows, int[] usable, double[] labels, long[] contents, long[] places, Lot[] lots) {
     /** It is not thread-safe. */
     static final class Reader {
         final List<SourceColumn> columns;
         final ExampleReader examples;
         private final SourceScan.Split split;
+        private final int id;
+        private final boolean byId;
         private final Optional<HoldoutSides> share;
 
         Reader(SourceScan.Draw draw, List<SourceColumn> read) {
@@ -30,7 +34,8 @@ record DrawnPage(RowPage rows, int[] usable, double[] labels, long[] contents, L
             split = draw.split();
             columns = split == SourceScan.Split.BY_COLUMN ? read.subList(0, read.size() - 1) : read;
             examples = new ExampleReader(encoding, columns);
-            int id = encoding.id()
+            byId = encoding.isDrawnById();
+            id = encoding.id()
                     .map(named -> SourceColumn.positionOf(named.column(), columns))
                     .orElse(-1);
             share = encoding.holdout().map(holdout -> new HoldoutSides(holdout, encoding.exactHashes(), id, columns));
@@ -39,6 +44,7 @@ record DrawnPage(RowPage rows, int[] usable, double[] labels, long[] contents, L
         DrawnPage read(RowPage page) {
             RowPage rows = split == SourceScan.Split.BY_COLUMN ? page.withoutLastColumn() : page;
             long[] contents = RowHashes.ofEach(rows);
+            long[] places = byId ? idsOf(rows) : contents;
             int[] usable = new int[rows.size()];
             double[] labels = new double[rows.size()];
             Lot[] lots = new Lot[rows.size()];
@@ -53,12 +59,17 @@ record DrawnPage(RowPage rows, int[] usable, double[] labels, long[] contents, L
                             side == Lot.Side.HELD_OUT ? 1 : examples.ownWeight(rows, row, label),
                             side,
                             side == Lot.Side.BY_COPY ? share.orElseThrow().sideHash(rows, row, content) : content);
+                    places[count] = places[row];
                     contents[count] = content;
                     labels[count] = label;
                     usable[count++] = row;
                 }
             }
-            return new DrawnPage(rows, Arrays.copyOf(usable, count), labels, contents, lots);
+            return new DrawnPage(rows, Arrays.copyOf(usable, count), labels, contents, places, lots);
+        }
+
+        long[] idsOf(RowPage rows) {
+            return IdRange.hashesOf(rows, id);
         }
 
         private Lot.Side sideOf(RowPage page, int row) {
@@ -76,12 +87,12 @@ record DrawnPage(RowPage rows, int[] usable, double[] labels, long[] contents, L
 
     /** Hands on some of the usable rows, each as its first copy. */
     void handOn(IntPredicate chosen, HeldOutUse.Lane lane) {
-        int[] places = IntStream.range(0, usable.length).filter(chosen).toArray();
-        if (places.length > 0) {
+        int[] handed = IntStream.range(0, usable.length).filter(chosen).toArray();
+        if (handed.length > 0) {
             lane.add(
                     rows,
-                    Arrays.stream(places).map(at -> usable[at]).toArray(),
-                    Arrays.stream(places).mapToLong(at -> contents[at]).toArray());
+                    Arrays.stream(handed).map(at -> usable[at]).toArray(),
+                    Arrays.stream(handed).mapToLong(at -> places[at]).toArray());
         }
     }
 }

@@ -54,6 +54,9 @@ public final class Pass implements AutoCloseable {
         var pass = new Pass(scans, source, draw, scans.run(source, draw));
         try {
             pass.scan.forEachReport(DrawResult.class, (_, more) -> pass.result = pass.result.plus(more));
+            if (draw.encoding().isDrawnById()) {
+                pass.result.counts().placeByQuota(draw.examples());
+            }
             return pass;
         } catch (RuntimeException e) {
             pass.close();
@@ -75,7 +78,7 @@ public final class Pass implements AutoCloseable {
                 heldOut.isPresent() ? SourceScan.Split.ALL : SourceScan.Split.NONE,
                 SourceScan.Examples.NONE,
                 heldOut,
-                Bucketing.bucketsOfHashes((long) (encoding.rows() * growth)),
+                encoding.isDrawnById() ? 0 : Bucketing.bucketsOfHashes((long) (encoding.rows() * growth)),
                 false);
         try (Pass pass = over(scans, source, draw);
                 OpenLease open = scans.store().openScratchLease("The repeated rows of a source")) {

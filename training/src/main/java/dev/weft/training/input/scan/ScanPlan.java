@@ -9,6 +9,10 @@ record ScanPlan(SourceScan.Task task, SourceCut cut) {
         return cut.parts();
     }
 
+    ScanPlan after(SourceStages done) {
+        return new ScanPlan(task, SourceCut.after(done, cut.slices().getFirst()));
+    }
+
     /** Neighbouring shares of files are read by one query. */
     List<SourcePart> queriesOf(int from, int to) {
         List<SourcePart> queries = new ArrayList<>();

@@ -217,7 +217,12 @@ public final class ScanResult implements AutoCloseable {
                         parts.stream().mapToLong(part -> part.drawn()[stratum]).sum());
         return ranks.isUniform(task)
                 ? new LowestRows(files, List.of())
-                : LowestRows.weighted(files, ranks.seen(), drawn);
+                : LowestRows.weighted(
+                        files,
+                        task instanceof SourceScan.Hold hold && hold.byId()
+                                ? request.bounds().rowsBehind(drawn)
+                                : ranks.seen(),
+                        drawn);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -11,6 +12,7 @@ import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.SourceColumn;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -121,18 +124,41 @@ public final class ScanRunner {
 
     public ScanResult run(FrozenQuery source, SourceScan.Task task) {
         String name = drawings.sourceCoreSeconds().isEmpty() ? "" : folder + Drawings.nameOf(source, task.identity());
-        Optional<KeptPieces> found = KeptPieces.find(shared.store, drawings, name);
-        if (found.isPresent()) {
-            ScanPlan plan = Json.read(found.get().plan(), ScanPlan.class);
-            LOG.info(
-                    "Going on with a scan, of whose %d parts %d are kept",
-                    plan.units(), found.get().unitsDone());
-            return inPieces(source, task, plan, found.get());
+        // The scan and each of its stages have the same plan.
+        Optional<KeptPieces> found = drawings.all().keySet().stream()
+                .filter(own -> own.startsWith(name))
+                .flatMap(own -> KeptPieces.find(shared.store, drawings, own).stream())
+                .findFirst();
+        found.ifPresent(kept -> LOG.info("Going on with a scan, of which %d parts are kept", kept.unitsDone()));
+        byte[] recorded = found.map(KeptPieces::plan)
+                .orElseGet(() ->
+                        Json.toBytes(new ScanPlan(task, shared.engine.cut(source, task, piecesWanted(source, task)))));
+        ScanPlan plan = Json.read(recorded, ScanPlan.class);
+        Function<String, Optional<KeptPieces>> pieces = own -> name.isEmpty()
+                ? Optional.empty()
+                : KeptPieces.find(shared.store, drawings, own)
+                        .or(() -> Optional.of(new KeptPieces(shared.store, drawings, own, recorded)));
+        if (plan.cut().stages().isEmpty()) {
+            return readAll(source, task, plan, () -> plan, pieces.apply(name));
         }
-        var plan = new ScanPlan(task, shared.engine.cut(source, task, piecesWanted(source, task)));
-        return drawings.sourceCoreSeconds().isPresent() && plan.cut().parts() > 1
-                ? inPieces(source, task, plan, new KeptPieces(shared.store, drawings, name, Json.toBytes(plan)))
-                : read(source, task, plan.queriesOf(0, plan.units()));
+        try (OpenLease open = shared.store.openScratchLease("Rows for a source's joins")) {
+            var runner = new StageRunner(shared.node, shared.store, shared.engine, source, task, open.lease());
+            Supplier<ScanPlan> staged = Suppliers.memoize(() -> plan.after(
+                    runner.run(plan.cut().stages().orElseThrow(), stage -> pieces.apply(name + "/stage/" + stage))));
+            return readAll(source, task, plan, staged, pieces.apply(name));
+        }
+    }
+
+    /** @param ready the plan once its stages are done, which they need not be if all pieces are kept */
+    private ScanResult readAll(
+            FrozenQuery source,
+            SourceScan.Task task,
+            ScanPlan plan,
+            Supplier<ScanPlan> ready,
+            Optional<KeptPieces> kept) {
+        return kept.filter(_ -> plan.cut().parts() > 1)
+                .map(pieces -> inPieces(source, task, plan.units(), ready, pieces))
+                .orElseGet(() -> read(source, task, ready.get().queriesOf(0, plan.units())));
     }
 
     private int piecesWanted(FrozenQuery source, SourceScan.Task task) {
@@ -164,14 +190,16 @@ public final class ScanRunner {
         });
     }
 
-    private ScanResult inPieces(FrozenQuery source, SourceScan.Task task, ScanPlan plan, KeptPieces kept) {
+    private ScanResult inPieces(
+            FrozenQuery source, SourceScan.Task task, int units, Supplier<ScanPlan> plan, KeptPieces kept) {
         List<ScanResult> whole = new ArrayList<>();
         try {
             kept.complete(
-                    plan.units(),
+                    units,
                     shared.node.clock(),
                     (from, to, lease) -> {
-                        try (ScanResult piece = read(source, task.after(kept.rows()), plan.queriesOf(from, to))) {
+                        try (ScanResult piece =
+                                read(source, task.after(kept.rows()), plan.get().queriesOf(from, to))) {
                             return piece.save(lease);
                         }
                     },

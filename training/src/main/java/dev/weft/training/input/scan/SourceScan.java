@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.primitives.Longs;
+import dev.weft.store.FileRef;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.order.IdRange;
 import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.Strata;
 import dev.weft.training.input.order.Window;
@@ -31,9 +33,9 @@ public record SourceScan(String id, String gateway, Task task) {
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
     @JsonSubTypes({
         @Type(Survey.class),
+        @Type(SourceScan.Stage.class),
         @Type(Draw.class),
         @Type(Gather.class),
-        @Type(SourceScan.Census.class),
         @Type(SourceScan.Sample.class)
     })
     public sealed interface Task {
@@ -50,6 +52,16 @@ public record SourceScan(String id, String gateway, Task task) {
             return Optional.empty();
         }
 
+        /** Is present if the task must be given just these rows. */
+        default Optional<WantedRows> sample() {
+            return Optional.empty();
+        }
+
+        /** Is present if the task comes out the same with these rows as with any more. */
+        default Optional<WantedRows> wantedRows() {
+            return sample();
+        }
+
         /** All that must be the same for the pieces of two scans to fit together. */
         default Object identity() {
             return this;
@@ -61,24 +73,41 @@ public record SourceScan(String id, String gateway, Task task) {
         }
     }
 
-    /** Profiles the columns. */
-    public record Survey(ColumnRoles roles, Optional<Holdout> holdout) implements Task {
+    /**
+     * Sets rows aside for another task, in one of its {@link SourceStages}.
+     *
+     * @param keys a {@link KeyFilter}
+     */
+    public record Stage(Task of, int slots, Optional<FileRef> keys) implements Task {
         @Override
         public List<String> columns() {
-            return roles.columns().stream().map(SourceColumn::name).toList();
+            return of.columns();
+        }
+
+        @Override
+        public boolean encodesFewRows() {
+            return of.encodesFewRows();
+        }
+
+        @Override
+        public Optional<WantedRows> wantedRows() {
+            return of.wantedRows();
         }
     }
 
-    /** Finds how well all rows fit an encoding. */
-    public record Census(Encoding encoding) implements Task {
-        @Override
-        public boolean encodesFewRows() {
-            return true;
-        }
-
+    /**
+     * Profiles the columns.
+     *
+     * @param marked whether the query also has the column {@link ModelDefinition#HELD_OUT}
+     */
+    public record Survey(ColumnRoles roles, Optional<Holdout> holdout, boolean marked, Optional<WantedRows> sample)
+            implements Task {
         @Override
         public List<String> columns() {
-            return encoding.columns();
+            return Stream.concat(
+                            roles.columns().stream().map(SourceColumn::name),
+                            Stream.of(ModelDefinition.HELD_OUT).filter(_ -> marked))
+                    .toList();
         }
     }
 
@@ -118,8 +147,13 @@ public record SourceScan(String id, String gateway, Task task) {
         }
 
         @Override
+        public Optional<WantedRows> wantedRows() {
+            return DrawById.of(encoding).flatMap(rules -> rules.wantedBy(this));
+        }
+
+        @Override
         public Task after(long seen) {
-            return heldOut.orElse(null) instanceof Hold hold ? with(hold.amongAtLeast(seen)) : this;
+            return heldOut.orElse(null) instanceof Hold hold && !hold.byId ? with(hold.amongAtLeast(seen)) : this;
         }
 
         @Override
@@ -236,7 +270,8 @@ public record SourceScan(String id, String gateway, Task task) {
      *
      * @param wanted by column, the categories and terms whose rows come before all others
      */
-    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows) implements Lowest, Task {
+    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows, Optional<WantedRows> sample)
+            implements Lowest, Task {
 
         @Override
         public boolean encodesFewRows() {
@@ -252,8 +287,10 @@ public record SourceScan(String id, String gateway, Task task) {
      * @param expectedRows how many are held out
      * @param ofClasses how many of those each class has. There are none until a scan has counted them
      * @param surplus a scan looks among this many times the rows that it wants
+     * @param byId whether ranks go by ids. The ranks to look at must then be known beforehand, so {@code ofClasses} begins with a guess
      */
-    public record Hold(int strata, long seed, int rows, double expectedRows, List<Long> ofClasses, double surplus)
+    public record Hold(
+            int strata, long seed, int rows, double expectedRows, List<Long> ofClasses, double surplus, boolean byId)
             implements Lowest, OfHeldOut {
         /** So many more are looked at, since a few rows can be far from where they are expected. */
         private static final int SPARE_ROWS = 10;
@@ -262,27 +299,45 @@ public record SourceScan(String id, String gateway, Task task) {
         static final long SALT = 0x7261_6E6BL;
 
         public static Hold of(Encoding encoding, int rows) {
+            List<Long> guess = DrawById.of(encoding).map(DrawById::heldOutGuess).orElse(List.of());
             return new Hold(
                     DrawCounts.classesOf(encoding),
                     encoding.holdout().map(Holdout::seed).orElse(Holdout.COMMON_SEED),
                     rows,
-                    (double) (encoding.rows() - encoding.trainingRows()),
-                    List.of(),
-                    2);
+                    (double) Math.max(
+                            encoding.rows() - encoding.trainingRows(),
+                            guess.stream().mapToLong(Long::longValue).sum()),
+                    guess,
+                    2,
+                    encoding.isDrawnById());
         }
 
         Hold amongAtLeast(long seen) {
-            return new Hold(strata, seed, rows, Math.max(expectedRows, (double) seen), ofClasses, surplus);
+            return new Hold(strata, seed, rows, Math.max(expectedRows, (double) seen), ofClasses, surplus, byId);
         }
 
         Hold knowing(long[] counted) {
             return new Hold(
-                    strata, seed, rows, (double) Arrays.stream(counted).sum(), Longs.asList(counted), 2 * surplus);
+                    strata,
+                    seed,
+                    rows,
+                    (double) Arrays.stream(counted).sum(),
+                    Longs.asList(counted),
+                    2 * surplus,
+                    byId);
         }
 
         /** @param name see {@link RowHashes#ofCopy} */
         long rankOf(long name) {
             return RowHashes.combine(RowHashes.combine(SALT, seed), name);
+        }
+
+        /** The ids whose ranks are looked at in a class. Ranks are signed, so the lowest begin halfway round. */
+        IdRange idsOf(int stratum) {
+            long length = ((rankMax(stratum) - Long.MIN_VALUE) >>> Integer.SIZE) + 1;
+            // Classes of nearly equal sizes get the same range.
+            long rounded = Math.min(IdRange.ALL, strata > 2 ? 2 * Long.highestOneBit(length) : length);
+            return new IdRange(RowHashes.combine(SALT, seed), IdRange.ALL / 2, rounded);
         }
 
         /** The highest rank that is looked at in a class that has been counted. */

@@ -207,10 +207,19 @@ public final class SourceScanner {
         };
     }
 
+    public StageLane openStage(SourceScan scan) {
+        var collector = (StageCollector) begin(scan).collector;
+        dropIfLate(scan);
+        return new StageLane(collector.keys(), (slot, chunk) -> {
+            share(scan.id()).taken.incrementAndGet();
+            collector.add(slot, chunk);
+        });
+    }
+
     private ScanCollector collector(SourceScan scan, Shelves shelves) {
         return switch (scan.task()) {
+            case SourceScan.Stage stage -> new StageCollector(stage, shelves, store);
             case SourceScan.Survey survey -> new SurveyCollector(survey);
-            case SourceScan.Census census -> new CensusCollector(census);
             case SourceScan.Sample sample -> lowest(sample, Optional.empty());
             case SourceScan.Draw draw ->
                 new DrawCollector(draw, shelves, draw.heldOut().map(task -> use(task, draw)));
@@ -239,7 +248,9 @@ public final class SourceScanner {
     private Saved save(SaveRequest request) throws IOException {
         ScanShare share = share(request.scan()).checked(request.rows());
         try (FileWriter file = store.create(request.lease(), PLACEMENT)) {
-            return new Saved(share.save(file), ((KeptCollector) share.collector).heldOutRows());
+            return share.collector instanceof StageCollector stage
+                    ? new Saved(stage.save(file), 0)
+                    : new Saved(share.save(file), ((KeptCollector) share.collector).heldOutRows());
         }
     }
 

@@ -10,24 +10,20 @@ import dev.weft.tensor.Span;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
-import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
-import dev.weft.training.encoding.fit.EncodingFitter;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.input.SamplingForecast;
+import dev.weft.training.input.SourceWay;
 import dev.weft.training.input.scan.DrawCounts;
-import dev.weft.training.input.scan.Findings;
 import dev.weft.training.input.scan.Pass;
-import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
-import dev.weft.training.input.scan.SurveyResult;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
@@ -100,45 +96,11 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
-        return survey(source, options, holdout).get();
-    }
-
-    /** Gives the fit, or what makes it with another scan, which must wait until this one's memory is free. */
-    private Supplier<Fitted> survey(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
-        ColumnRoles roles = ColumnRoles.assign(sourceEngine.columns(source), options);
-        return persistently(() -> {
-            try (var survey = new SurveyResult(roles)) {
-                long start = node.clock().nanos();
-                try (ScanResult scanResult = scans.run(source, new SourceScan.Survey(roles, holdout))) {
-                    survey.gather(scanResult);
-                }
-                double seconds = (node.clock().nanos() - start) / 1e9;
-                int cores = node.membership().alive().stream()
-                        .filter(Member::takesWork)
-                        .mapToInt(Member::cores)
-                        .sum();
-                var fitter = new EncodingFitter(
-                        survey.profile(),
-                        options,
-                        (column, limit) -> sourceEngine.commonValues(source, roles, holdout, column, limit));
-                Optional<EncodingOptions> others = fitter.optionsForAnotherScan();
-                if (others.isPresent()) {
-                    return () -> fit(source, others.get(), holdout);
-                }
-                Encoding encoding = fitter.encoding(sourceEngine.storedRows(source));
-                var fitted = new Fitted(
-                        holdout.map(split -> survey.profile().alike().split(encoding, split))
-                                .orElse(encoding),
-                        Math.max(0, seconds - SamplingCosts.SECONDS_OF_A_COLD_START) * cores);
-                return () -> fitted;
-            }
-        });
-    }
-
-    @Override
-    public RowCounts census(FrozenQuery source, Encoding encoding) {
-        return persistently(() -> Findings.of(scans, source, encoding)).counts();
+    public Fitted fit(
+            FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout) {
+        return persistently(
+                () -> new SourceFitter(node, scans, sourceEngine, source, marked.map(source::running), options, holdout)
+                        .fit());
     }
 
     @Override
@@ -160,6 +122,18 @@ public final class ClusterFeeds implements Feeds {
         var limits =
                 new SpoolLimits(spec.encoding(), Math.max(1, sizes.guess(spec).allRows()), nodes);
         return new SamplingCosts(limits, sourceEngine.storedRows(spec.source()), scanCoreSeconds, cores)::forecast;
+    }
+
+    @Override
+    public SourceWay wayOf(FeedSpec spec, long first, long iterations, int nodes) {
+        var sampler = new SourceSampler(store, sizes, spec, SourceScan.Payload.EXAMPLE);
+        long fitting = new SpoolLimits(spec.encoding(), sampler.rows(), nodes).rowsMax(true) / spec.batchSize();
+        SourceScan.Draw draw = sampler.plan(
+                spec.batchSize(),
+                first,
+                Math.max(1, Math.min(iterations, fitting)),
+                spec.heldOut().map(sample -> SourceScan.Hold.of(spec.encoding(), sample.rows())));
+        return sourceEngine.wayOf(sampler.query(), draw);
     }
 
     @Override

@@ -46,6 +46,16 @@ record DrawPlanner(FeedSpec spec, SourceScan.Payload payload, SourceFigures figu
                         || !first.segments().servesOnlyTheFirstPass(first.shuffle()));
     }
 
+    /** Keys are counted in all rows, so a model that is drawn by its ids puts that off until some are hidden. */
+    boolean canDoWithoutKeys(long until) {
+        return spec.encoding().isDrawnById() && until <= hidesFrom(figures, blend);
+    }
+
+    /** Portions repeat a row within a pass. Hiding only their keys would give their labels away. */
+    static long hidesFrom(SourceFigures figures, Blend blend) {
+        return figures.allExamples() > figures.allRows() ? 0 : blend.firstRepeat();
+    }
+
     /** Whether a draw that rested on other figures has divided the rows as these do. */
     boolean agreesWith(SourceScan.Examples drawn) {
         return drawn.strata().equals(blend.strata())

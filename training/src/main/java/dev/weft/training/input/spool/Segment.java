@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +72,7 @@ final class Segment implements AutoCloseable {
                     ? new RandomAccessBytes.InMemory(arena.allocate(bytes, Long.BYTES))
                     : file.allocate(bytes);
             FanOut.run(transfers(index.pieces(), slot), transfer -> fetch(store, transfer, memory));
-            long expected = stretch.end() - stretch.start();
+            long expected = index.spooledIn(stretch);
             var records = new SpoolRecords(memory, bytes);
             return new Segment(
                     release,
@@ -133,6 +134,11 @@ final class Segment implements AutoCloseable {
         if (order == null) {
             order = sorted.clone();
             shuffle.permute(stretch.pass(), stretch.segment(), order);
+            if (shuffle.byId()) {
+                int[] own = order;
+                order = new int[Math.toIntExact(stretch.end() - stretch.start())];
+                Arrays.setAll(order, place -> own[place % own.length]);
+            }
             orders.put(stretch.pass(), order);
             if (orders.size() > PASSES_KEPT) {
                 orders.pollFirstEntry();

@@ -17,6 +17,7 @@ import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SealedPiece;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.source.FeedSpec;
+import dev.weft.training.source.FrozenQuery;
 import io.airlift.log.Logger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ final class SourceSampler {
 
     /** A float has few digits of a smaller weight. */
     private static final double MEAN_WEIGHT_MIN = 1e-37;
+
+    /** A pilot that has shrunk more would miss the size of its source by several percent. */
+    private static final int SHRINKING_MAX = 64;
 
     /** What the scans have found out about the source, which spares a later driver finding it again. */
     record Knowledge(Optional<RowCounts> counts, boolean rowsAllDiffer, SourceFigures figures) {}
@@ -110,7 +114,15 @@ final class SourceSampler {
      */
     SpoolIndex sample(ScanRunner scans, Request request) {
         while (true) {
-            Optional<SpoolIndex> index = attempt(scans, begun(scans).orElseGet(() -> plan(request)), request);
+            Optional<SpoolIndex> index = attempt(
+                    scans,
+                    begun(scans)
+                            .orElseGet(() -> plan(
+                                    request.batchSize,
+                                    request.first,
+                                    request.iterations,
+                                    request.heldOut.map(LowestRows.Taker::hold))),
+                    request);
             if (index.isPresent()) {
                 return index.get();
             }
@@ -126,26 +138,29 @@ final class SourceSampler {
                 .findFirst();
     }
 
-    private SourceScan.Draw plan(Request request) {
+    SourceScan.Draw plan(int batchSize, long first, long iterations, Optional<SourceScan.OfHeldOut> heldOut) {
         var planner = new DrawPlanner(spec, payload, figures);
-        int batchSize = request.batchSize;
-        List<Window> windows = planner.windows(
-                (request.first - 1) * batchSize, request.iterations * batchSize, batchSize, !counted, marginFactor);
+        List<Window> windows =
+                planner.windows((first - 1) * batchSize, iterations * batchSize, batchSize, !counted, marginFactor);
         boolean copiesMatter = spec.encoding().holdout().isPresent()
                 || windows.stream().anyMatch(window -> !window.shuffle().singleSegment());
         return new SourceScan.Draw(
                 spec.encoding(),
                 spec.marked().isPresent() ? SourceScan.Split.BY_COLUMN : SourceScan.Split.NONE,
-                planner.examples(windows, examplesSeen, keys.isPresent()),
-                request.heldOut.map(LowestRows.Taker::hold),
-                request.heldOut.isPresent() || (copiesMatter && !rowsAllDiffer) ? Bucketing.bucketsOfHashes(rows()) : 0,
+                planner.examples(
+                        windows,
+                        examplesSeen,
+                        keys.isPresent() || planner.canDoWithoutKeys((first - 1 + iterations) * batchSize)),
+                heldOut,
+                !spec.encoding().isDrawnById() && (heldOut.isPresent() || (copiesMatter && !rowsAllDiffer))
+                        ? Bucketing.bucketsOfHashes(rows())
+                        : 0,
                 counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE);
     }
 
     private Optional<SpoolIndex> attempt(ScanRunner scans, SourceScan.Draw draw, Request request) {
         SourceScan.Examples drawn = draw.examples();
-        try (Pass pass =
-                Pass.over(scans, spec.marked().map(spec.source()::running).orElse(spec.source()), draw)) {
+        try (Pass pass = Pass.over(scans, query(), draw)) {
             DrawResult result = pass.result();
             DrawCounts found = result.counts();
             Portions portions = portionsFor(result.candidates());
@@ -171,7 +186,10 @@ final class SourceSampler {
             boolean hasKeys = drawn.keyCounters().equals(planner.sizesOfKeyCounters());
             if (!planner.agreesWith(drawn)
                     || result.candidates().overflowed()
-                    || (planner.needsKeys(drawn.windows()) && keys.isEmpty() && !hasKeys)) {
+                    || (planner.needsKeys(drawn.windows())
+                            && keys.isEmpty()
+                            && !hasKeys
+                            && !planner.canDoWithoutKeys(request.first * request.batchSize))) {
                 LOG.info("Sampling again: the source has %d rows, or classes, far from what was expected", rows());
                 return Optional.empty();
             }
@@ -194,6 +212,10 @@ final class SourceSampler {
             }
             return index;
         }
+    }
+
+    FrozenQuery query() {
+        return spec.marked().map(spec.source()::running).orElse(spec.source());
     }
 
     private Portions portionsFor(DrawResult.Candidates candidates) {
@@ -225,6 +247,11 @@ final class SourceSampler {
                 starts[segment + 1] = starts[segment]
                         + pieces.stream().mapToLong(piece -> piece.rows()[slot]).sum();
             }
+            if (window.shuffle().byId()) {
+                parts.add(
+                        SpoolIndex.Part.byQuota(window, drawn.firstSlotOf(stratum), starts, mixed.examples()[stratum]));
+                continue;
+            }
             if (starts[window.size()] != starts[0] + exact.inside()[stratum]) {
                 throw new FeedException(
                         "The model's query returned other rows when it read the same snapshot again, so training on it cannot be repeated");
@@ -232,14 +259,17 @@ final class SourceSampler {
             parts.add(new SpoolIndex.Part(window, drawn.firstSlotOf(stratum), starts));
         }
         blend = Optional.of(mixed);
+        Coverage coverage = Coverage.of(mixed, drawn.windows(), exact);
+        long hidesFrom = DrawPlanner.hidesFrom(dealt, mixed);
         return new SpoolIndex(
                 SpoolIndex.FORMAT,
                 payload,
                 BatchShape.of(spec, request.batchSize, dealt, mixed),
                 parts,
-                Coverage.of(mixed, drawn.windows(), exact),
-                // Portions repeat a row within a pass. Hiding only their keys would give their labels away.
-                dealt.allExamples() > dealt.allRows() ? 0 : mixed.firstRepeat(),
+                keys.isEmpty() && planner.needsKeys(drawn.windows())
+                        ? new Coverage(coverage.from(), Math.min(coverage.to(), hidesFrom))
+                        : coverage,
+                hidesFrom,
                 pieces.stream().map(SealedPiece::piece).toList(),
                 keys.map(all -> new SpoolIndex.Keys(
                         planner.sizesOfKeyCounters(),
@@ -248,6 +278,10 @@ final class SourceSampler {
     }
 
     private void requireRows(long rows) {
+        if (spec.encoding().isDrawnById() && rows < spec.encoding().trainingRows() / SHRINKING_MAX) {
+            throw new FeedException(
+                    "The model's source has too few rows left for the sample of ids by which it is drawn; bring the rows back, or REFIT the model");
+        }
         if (rows == 0) {
             throw new FeedException("The model's source is empty: its query returns no row with a known label"
                     + (spec.encoding().sampleWeight().isPresent() ? ", except with a weight of 0" : ""));

@@ -49,7 +49,7 @@ final class SourceSizes {
         Size known = counted.getIfPresent(new Key(spec));
         if (known == null) {
             known = new Size(SourceFigures.fitted(spec), encoding.storedRows());
-        } else if (storedRows == encoding.storedRows()) {
+        } else if (storedRows == encoding.storedRows() && !encoding.isDrawnById()) {
             // The rows are most likely the fitted ones, but only a count has shown their weights.
             return known.figures.times((double) encoding.trainingRows() / Math.max(1, known.figures.allRows()));
         }

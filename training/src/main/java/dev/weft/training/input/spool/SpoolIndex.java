@@ -6,12 +6,15 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.order.IdRange;
 import dev.weft.training.input.order.Mix;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.ExampleFormat;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -41,9 +44,32 @@ record SpoolIndex(
      * The segments of one stratum.
      *
      * @param starts in the stratum's own order, the position of each segment's first example, and then that after the last segment
+     * @param spooled the same, if each segment fed just the examples that it has
      */
     @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-    record Part(Window window, int firstSlot, long[] starts) {}
+    record Part(Window window, int firstSlot, long[] starts, long[] spooled) {
+        Part(Window window, int firstSlot, long[] starts) {
+            this(window, firstSlot, starts, starts);
+        }
+
+        /** @param examples of the stratum, as its pilots have estimated them */
+        static Part byQuota(Window window, int firstSlot, long[] spooled, long examples) {
+            long[] starts = new long[spooled.length];
+            Arrays.setAll(starts, slot -> window.quotaBefore(slot, examples));
+            for (int slot = 0; slot < window.size(); slot++) {
+                long has = spooled[slot + 1] - spooled[slot];
+                long quota = starts[slot + 1] - starts[slot];
+                double byChance = 16 * Math.sqrt((double) quota);
+                // A shared id has swollen the pilot, or else this segment.
+                if ((has == 0 && quota > 0)
+                        || has < quota / 2.0 - byChance
+                        || has > 2 * quota + byChance + examples / 100.0 + IdRange.SAMPLE_ROWS) {
+                    throw new FeedException.SharedIds();
+                }
+            }
+            return new Part(window, firstSlot, starts, spooled);
+        }
+    }
 
     /**
      * A segment in one pass.
@@ -85,6 +111,11 @@ record SpoolIndex(
         return parts.stream()
                 .mapToLong(part -> part.starts[part.window.size()] - part.starts[0])
                 .sum();
+    }
+
+    long spooledIn(Stretch stretch) {
+        Part part = parts.get(stretch.stratum);
+        return part.spooled[stretch.slot - part.firstSlot + 1] - part.spooled[stretch.slot - part.firstSlot];
     }
 
     Mix mix() {

@@ -115,7 +115,7 @@ final class SurveyCollectorTest {
     void aSurveyThatItsGatewayHasForgottenIsDroppedWhenAnotherBegins(@TempDir Path scratch) {
         try (ClusterNode node = new MemoryCluster().addNode()) {
             var scanner = new SourceScanner(node, null, null, scratch);
-            var survey = new SourceScan.Survey(ROLES, Optional.empty());
+            var survey = new SourceScan.Survey(ROLES, Optional.empty(), false, Optional.empty());
             ScanLane forgotten =
                     scanner.open(new SourceScan("before a restart", node.self().id(), survey), COLUMNS);
             ScanResult.of(node, survey, first -> {
@@ -131,7 +131,8 @@ final class SurveyCollectorTest {
     }
 
     private SurveyCollector collector() {
-        return new SurveyCollector(new SourceScan.Survey(ROLES, Optional.empty()), ofShares, ofLanes);
+        return new SurveyCollector(
+                new SourceScan.Survey(ROLES, Optional.empty(), false, Optional.empty()), ofShares, ofLanes);
     }
 
     private static RowPage page(int seed, int length) {

@@ -58,8 +58,9 @@ final class FeedCluster implements AutoCloseable {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
         var options = new EncodingOptions(
                 Optional.empty(), id, false, false, false, false, Map.of(), InputOptions.NONE, false, weight, 0);
-        Encoding encoding =
-                feeds.getFirst().fit(source, options, Optional.empty()).encoding();
+        Encoding encoding = feeds.getFirst()
+                .fit(source, Optional.empty(), options, Optional.empty())
+                .encoding();
         table.scans = 0;
         return new FeedSpec(source, encoding, 7, batchSize);
     }

@@ -6,6 +6,7 @@ import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.order.IdRange;
 import dev.weft.training.input.scan.ScanLane;
 import dev.weft.training.input.scan.SourceCut;
 import dev.weft.training.input.scan.SourceEngine;
@@ -46,6 +47,11 @@ final class NumberTable implements SourceEngine {
         this.rows = rows;
         storedRows = rows;
         this.values = values;
+    }
+
+    @Override
+    public double heldBytesMax() {
+        return Double.POSITIVE_INFINITY;
     }
 
     @Override
@@ -101,7 +107,12 @@ final class NumberTable implements SourceEngine {
 
     @Override
     public Map<String, Long> commonValues(
-            FrozenQuery source, ColumnRoles roles, Optional<Holdout> holdout, SourceColumn column, int limit) {
+            FrozenQuery source,
+            ColumnRoles roles,
+            Optional<Holdout> holdout,
+            Optional<IdRange> sample,
+            SourceColumn column,
+            int limit) {
         throw new UnsupportedOperationException();
     }
 

@@ -11,6 +11,7 @@ import dev.weft.sql.models.input.exact.TwinFunctions;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.InternalQueries;
+import dev.weft.sql.spi.query.PageCodec;
 import dev.weft.sql.spi.query.RowExpressions;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.store.Store;
@@ -31,6 +32,7 @@ public final class FeedExtension implements Extension {
     private final PredictionCheck predictionCheck;
     private final ClusterFeeds feeds;
     private final Validator validator;
+    private final StageFunction stages;
     private final List<TableFunction<?>> functions;
 
     public FeedExtension(ClusterNode node, Store store, Access access, Scorers scorers, Path nodeDirectory) {
@@ -38,7 +40,9 @@ public final class FeedExtension implements Extension {
         feeds = new ClusterFeeds(node, store, scorers, nodeDirectory.resolve("feed"), database);
         validator = new ClusterValidator(node, store, scorers, feeds);
         predictionCheck = new PredictionCheck(feeds.scans(), store, scorers, database);
+        stages = new StageFunction(node.self().id(), store, feeds.scanner(), database::runningStep);
         functions = List.of(
+                stages,
                 new ScanFunction(node.self().id(), store, feeds.scanner(), database::runningStep),
                 new SealedSourceFunction(),
                 new TrainingBatchFunction(
@@ -88,6 +92,11 @@ public final class FeedExtension implements Extension {
     @Override
     public void nodeStarted(RowExpressions expressions) {
         database.connect(expressions);
+    }
+
+    @Override
+    public void pagesAreWrittenBy(PageCodec codec) {
+        stages.connect(codec);
     }
 
     @Override

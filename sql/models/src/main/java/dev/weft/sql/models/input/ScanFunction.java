@@ -20,6 +20,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.scan.ScanLane;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
+import dev.weft.training.input.scan.WantedRows;
 import io.trino.spi.Page;
 import io.trino.spi.connector.ConnectorAccessControl;
 import io.trino.spi.connector.ConnectorSession;
@@ -45,7 +46,7 @@ import java.util.function.Function;
 public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
     static final String NAME = "feed_scan";
 
-    private static final List<Type> RESULT_TYPES = List.of(VARCHAR, BIGINT);
+    static final List<Type> RESULT_TYPES = List.of(VARCHAR, BIGINT);
 
     /**
      * @param scan as JSON
@@ -106,6 +107,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
 
         private final Map<Integer, VectorStubs.Fetcher> fetchers;
         private final Retyping retyping;
+        private final Optional<WantedRows.Chooser> sample;
         private final ScanLane lane;
         private long rows;
         private boolean reported;
@@ -115,6 +117,7 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
             this.handle = handle;
             fetchers = InputColumns.fetchers(handle.stubs(), store);
             retyping = new Retyping(task.holdout(), handle.input());
+            sample = task.sample().map(rows -> rows.chooser(handle.input().columns(), true));
             this.lane = lane;
         }
 
@@ -125,10 +128,20 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
         }
 
         private TableFunctionProcessorState add(Page page) {
-            RowPage taken = retyping.of(handle.input().rows(page, fetchers));
+            RowPage taken = retyping.of(handle.input().rows(sampled(page), fetchers));
             lane.add(taken);
             rows += taken.size();
             return usedInput();
+        }
+
+        /** A source hands over more than the sample, unless that was drawn before its joins. */
+        private Page sampled(Page page) {
+            if (sample.isEmpty()) {
+                return page;
+            }
+            RowPage all = handle.input().rows(page, fetchers);
+            int[] kept = sample.get().rowsOf(all, sample.get().idsOf(all));
+            return page.getPositions(kept, 0, kept.length);
         }
 
         private TableFunctionProcessorState finish() {

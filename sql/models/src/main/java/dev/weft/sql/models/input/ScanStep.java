@@ -6,6 +6,7 @@ import static io.trino.spi.type.VarcharType.VARCHAR;
 import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.Arguments;
 import dev.weft.sql.spi.function.TableFunction;
+import dev.weft.store.FileRef;
 import dev.weft.training.input.scan.SourceScan;
 import io.trino.spi.TrinoException;
 import io.trino.spi.function.table.Argument;
@@ -17,8 +18,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** One query of a scan. Its function is given the scan's id and some rows, and looks the rest up while the query is analysed. */
-record ScanStep(SourceScan scan) {
+/**
+ * One query of a scan. Its function is given the scan's id and some rows, and looks the rest up while the query is analysed.
+ *
+ * @param staged the files of each stage that has come before
+ */
+record ScanStep(SourceScan scan, List<List<FileRef>> staged) {
     static final String INPUT = "INPUT";
 
     private static final String SCAN = "SCAN";

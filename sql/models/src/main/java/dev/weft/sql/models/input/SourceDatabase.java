@@ -10,10 +10,13 @@ import dev.weft.store.Store;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.input.SourceWay;
+import dev.weft.training.input.order.IdRange;
 import dev.weft.training.input.scan.SourceCut;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourcePart;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.SourceStages;
 import dev.weft.training.model.Model;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
@@ -97,13 +100,39 @@ final class SourceDatabase implements SourceEngine {
     }
 
     @Override
+    public SourceWay wayOf(FrozenQuery source, SourceScan.Task task) {
+        return scans.plan(source, task, 1).way();
+    }
+
+    @Override
+    public long rowsBeforeJoins(FrozenQuery source, SourceScan.Task task) {
+        return StagePlanner.rowsBeforeJoins(scans.outline(source, task));
+    }
+
+    @Override
+    public Map<String, Long> stage(
+            FrozenQuery source, SourceScan scan, SourceStages plan, SourceStages.Stage stage, int from, int to) {
+        return scans.stage(source, scan, plan, stage, from, to);
+    }
+
+    @Override
+    public double heldBytesMax() {
+        return queries.engine().heldBytesMax();
+    }
+
+    @Override
     public Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
         return scans.scan(source, scan, part);
     }
 
     @Override
     public Map<String, Long> commonValues(
-            FrozenQuery source, ColumnRoles roles, Optional<Holdout> holdout, SourceColumn column, int limit) {
-        return vocabulary.commonValues(source, roles, holdout, column, limit);
+            FrozenQuery source,
+            ColumnRoles roles,
+            Optional<Holdout> holdout,
+            Optional<IdRange> sample,
+            SourceColumn column,
+            int limit) {
+        return vocabulary.commonValues(source, roles, holdout, sample, column, limit);
     }
 }

@@ -10,9 +10,11 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QueryEstimate;
+import dev.weft.sql.spi.query.Staging;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
+import dev.weft.store.StoreStatus;
 import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.source.FrozenQuery;
@@ -80,6 +82,10 @@ final class SourceQueries {
         return translated(() -> engine().estimate(statement(source, sql)));
     }
 
+    void plan(FrozenQuery source, String sql, Staging staging) {
+        translated(() -> engine().estimate(statement(source, sql).cutBy(Optional.of(staging))));
+    }
+
     List<SourceColumn> columns(FrozenQuery source) {
         return translated(
                         () -> engine().describe(statement(source, source.query().sql())))
@@ -117,21 +123,29 @@ final class SourceQueries {
         return Json.read(source.snapshot(), FrozenTables.class).rows();
     }
 
+    /** It is taken for enough until the store has been measured. */
+    long freeDiskBytes() {
+        List<StoreStatus.Node> nodes = store.status().nodes();
+        return nodes.isEmpty()
+                ? Long.MAX_VALUE
+                : nodes.stream().mapToLong(StoreStatus.Node::freeBytes).sum();
+    }
+
     boolean isLarge(FrozenQuery source) {
         return (double) storedRows(source) * WIDE_ROW_BYTES > engine().heldBytesMax();
     }
 
     List<List<Object>> rows(FrozenQuery source, String sql) {
-        return rows(source, sql, Optional.empty());
+        return rows(source, sql, Optional.empty(), Optional.empty());
     }
 
-    List<List<Object>> rows(FrozenQuery source, String sql, Optional<FileShare> share) {
+    List<List<Object>> rows(FrozenQuery source, String sql, Optional<FileShare> share, Optional<Staging> staging) {
         Map<String, String> properties = new HashMap<>(PROPERTIES);
         if (!isLarge(source)) {
             properties.put(InternalQuery.JOINING_NODES, String.valueOf(InternalQuery.JOINING_NODES_USUAL));
         }
-        return translated(
-                () -> engine().rows(statement(source, sql).with(properties).limitedTo(share)));
+        return translated(() -> engine().rows(
+                        statement(source, sql).with(properties).limitedTo(share).cutBy(staging)));
     }
 
     InternalQueries engine() {

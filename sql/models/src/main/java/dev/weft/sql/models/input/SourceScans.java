@@ -1,21 +1,26 @@
 package dev.weft.sql.models.input;
 
 import static dev.weft.sql.models.input.SourceStatements.quoted;
+import static java.util.Objects.requireNonNull;
 
 import dev.weft.sql.spi.query.FileShare;
-import dev.weft.sql.spi.query.QueryEstimate;
+import dev.weft.sql.spi.query.Staging;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.input.SourceWay;
 import dev.weft.training.input.scan.SourceCut;
 import dev.weft.training.input.scan.SourcePart;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.SourceStages;
 import dev.weft.training.source.FrozenQuery;
 import io.airlift.log.Logger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,9 +30,6 @@ final class SourceScans {
 
     /** A scan of fewer stored rows is over before a node has warmed up. */
     private static final long LONG_SCAN_ROWS = 10_000_000;
-
-    /** What all parts read again, such as the small side of a join, may add this share to a scan. */
-    private static final double READ_AGAIN_MAX = 0.1;
 
     /** The query that each scan is at, by the scan's id. */
     private final Map<String, ScanStep> running = new ConcurrentHashMap<>();
@@ -46,43 +48,88 @@ final class SourceScans {
         if (queries.storedRows(source) >= LONG_SCAN_ROWS) {
             awaitStartingNodes();
         }
-        List<String> slices = slices(source, task, 1);
-        if (slices.size() == 1 && wanted > 1) {
-            QueryEstimate whole = queries.estimate(source, slices.getFirst());
-            double divided = whole.divisible().values().stream()
-                    .mapToDouble(Double::doubleValue)
-                    .sum();
-            int shares = Math.clamp(
-                    (long) (1 + READ_AGAIN_MAX * divided / Math.max(1, whole.scannedBytes() - divided)), 1, wanted);
-            List<String> finer = shares == wanted ? slices : slices(source, task, wanted);
-            if (finer.size() <= shares) {
-                return new SourceCut(slices, List.copyOf(whole.divisible().keySet()), shares);
-            }
-            slices = finer;
+        SourceCutter.Planned planned = plan(source, task, wanted);
+        SourceCut cut = planned.cut();
+        if (cut.slices().size() > 1 || cut.stages().isPresent()) {
+            LOG.info(
+                    "Reading a source in %d steps: %s",
+                    cut.slices().size()
+                            + cut.stages().map(all -> all.stages().size()).orElse(0),
+                    planned.way().words());
         }
-        if (slices.size() > 1) {
-            LOG.info("Reading a source in %d slices", slices.size());
+        return cut;
+    }
+
+    SourceCutter.Planned plan(FrozenQuery source, SourceScan.Task task, int wanted) {
+        String plain = source.query().sql();
+        boolean large = queries.isLarge(source);
+        if (!large && wanted == 1 && task.wantedRows().isEmpty() && StagePlanner.FIXED_BUCKETS <= 0) {
+            return new SourceCutter.Planned(SourceCut.into(List.of(plain)), SourceWay.WHOLE);
         }
-        return SourceCut.into(slices);
+        return new SourceCutter(
+                        plain,
+                        large ? Optional.of(sealed(source, task)) : Optional.empty(),
+                        sql -> queries.estimate(source, sql),
+                        () -> outline(source, task),
+                        queries.engine().heldBytesMax(),
+                        queries::freeDiskBytes,
+                        wanted)
+                .cut(task.wantedRows());
+    }
+
+    Staging.Outline outline(FrozenQuery source, SourceScan.Task task) {
+        var step = new ScanStep(new SourceScan(UUID.randomUUID().toString(), "", task), List.of());
+        var found = new AtomicReference<Staging.Outline>();
+        Staging looking = new PlanCut(task, outline -> {
+            found.set(outline);
+            return new Staging.Read(Map.of());
+        });
+        whileRunning(step, () -> queries.plan(source, query(step, source.query().sql()), looking));
+        return requireNonNull(found.get());
+    }
+
+    Map<String, Long> stage(
+            FrozenQuery source, SourceScan scan, SourceStages plan, SourceStages.Stage stage, int from, int to) {
+        return run(
+                source,
+                new ScanStep(scan, List.of()),
+                source.query().sql(),
+                new FileShare(stage.tables(), from, to, stage.shares()),
+                Optional.of(PlanCut.writing(scan, plan, stage)));
     }
 
     Map<String, Long> scan(FrozenQuery source, SourceScan scan, SourcePart part) {
-        var step = new ScanStep(scan);
         SourceCut cut = part.cut();
-        String slice = cut.slices().get(part.slice());
-        String sql = "SELECT * FROM " + step.call(ScanFunction.NAME, slice);
-        Optional<FileShare> share = Optional.of(
-                        new FileShare(cut.tables(), part.fromShare(), part.toShare(), cut.shares()))
-                .filter(some -> some.to() - some.from() < some.shares());
+        return run(
+                source,
+                new ScanStep(scan, cut.stages().map(SourceStages::files).orElse(List.of())),
+                cut.slices().get(part.slice()),
+                new FileShare(cut.tables(), part.fromShare(), part.toShare(), cut.shares()),
+                cut.stages().map(plan -> PlanCut.reading(scan, plan, part.slice())));
+    }
+
+    private Map<String, Long> run(
+            FrozenQuery source, ScanStep step, String rows, FileShare share, Optional<Staging> staging) {
         Map<String, Long> rowsByNode = new HashMap<>();
-        running.put(scan.id(), step);
-        try {
-            queries.rows(source, sql, share)
-                    .forEach(row -> rowsByNode.merge((String) row.get(0), (Long) row.get(1), Long::sum));
-        } finally {
-            running.remove(scan.id());
-        }
+        Optional<FileShare> part = Optional.of(share).filter(some -> some.to() - some.from() < some.shares());
+        whileRunning(
+                step,
+                () -> queries.rows(source, query(step, rows), part, staging)
+                        .forEach(row -> rowsByNode.merge((String) row.get(0), (Long) row.get(1), Long::sum)));
         return rowsByNode;
+    }
+
+    private static String query(ScanStep step, String rows) {
+        return "SELECT * FROM " + step.call(ScanFunction.NAME, rows);
+    }
+
+    private void whileRunning(ScanStep step, Runnable query) {
+        running.put(step.scan().id(), step);
+        try {
+            query.run();
+        } finally {
+            running.remove(step.scan().id());
+        }
     }
 
     /**
@@ -108,17 +155,6 @@ final class SourceScans {
 
     private static String byPosition(Stream<Integer> positions) {
         return quoted(positions.map(position -> "c" + position).toList());
-    }
-
-    private List<String> slices(FrozenQuery source, SourceScan.Task task, int wanted) {
-        if (!queries.isLarge(source)) {
-            return List.of(source.query().sql());
-        }
-        var slicer = new SourceSlicer(
-                sealed(source, task),
-                sql -> queries.estimate(source, sql),
-                queries.engine().heldBytesMax());
-        return slicer.queries(wanted);
     }
 
     private void awaitStartingNodes() {

@@ -23,6 +23,11 @@ final class SourceSlicer {
     /** Halves that are made only so that a fault costs less may read this many times their whole. */
     private static final double READ_IN_HALVES_MAX = 1.05;
 
+    /** Halves that read more than this are of a key in whose order the tables were not written. */
+    private static final double READ_IN_NEEDED_HALVES_MAX = 1.5;
+
+    record Sliced(String query, QueryEstimate estimate) {}
+
     /**
      * The rows whose column is at least {@code from} and less than {@code to}. An absent bound is open, and the NULLs belong to
      * the first slice.
@@ -55,22 +60,25 @@ final class SourceSlicer {
     /**
      * Returns queries that together give the source's rows. That is just the source if it fits, or if no column helps.
      *
+     * @param whole the source's estimate
      * @param wanted it is cut into about so many even if it fits, as far as that reads no more
+     * @param mayReadAgain whether a key will do of which each slice reads all the tables
      */
-    List<String> queries(int wanted) {
-        QueryEstimate whole = estimates.apply(source);
-        if (whole.heldBytes() <= heldBytesMax && wanted == 1) {
-            return List.of(source);
+    List<Sliced> slices(QueryEstimate whole, int wanted, boolean mayReadAgain) {
+        boolean fits = whole.heldBytes() <= heldBytesMax;
+        if (fits && wanted == 1) {
+            return List.of(new Sliced(source, whole));
         }
         // The column that reads least is one that the large tables are stored in the order of, if there is any.
         Optional<List<Part>> best = whole.wholeNumbers().entrySet().stream()
                 .limit(CANDIDATES_MAX)
                 .flatMap(column -> halves(everything(column.getKey(), column.getValue(), whole)).stream())
-                .filter(halves -> whole.heldBytes() > heldBytesMax || readNoMore(halves, whole))
+                .filter(halves -> mayReadAgain
+                        || readAtMost(fits ? READ_IN_HALVES_MAX : READ_IN_NEEDED_HALVES_MAX, halves, whole))
                 .min(Comparator.comparingDouble(SourceSlicer::cost));
-        List<String> queries = new ArrayList<>();
-        best.ifPresent(halves -> halves.forEach(half -> cut(half, 1, wanted, queries)));
-        return best.isPresent() ? queries : List.of(source);
+        List<Sliced> slices = new ArrayList<>();
+        best.ifPresent(halves -> halves.forEach(half -> cut(half, 1, wanted, slices)));
+        return best.isPresent() ? slices : List.of(new Sliced(source, whole));
     }
 
     private static Part everything(String column, DoubleRange range, QueryEstimate whole) {
@@ -84,21 +92,20 @@ final class SourceSlicer {
                 .sum();
     }
 
-    private static boolean readNoMore(List<Part> halves, QueryEstimate whole) {
-        return halves.stream().mapToDouble(half -> half.estimate.scannedBytes()).sum()
-                <= READ_IN_HALVES_MAX * whole.scannedBytes();
+    private static boolean readAtMost(double times, List<Part> halves, QueryEstimate whole) {
+        return halves.stream().mapToDouble(half -> half.estimate.scannedBytes()).sum() <= times * whole.scannedBytes();
     }
 
-    private void cut(Part part, int halvings, int wanted, List<String> queries) {
+    private void cut(Part part, int halvings, int wanted, List<Sliced> slices) {
         boolean tooLarge = part.estimate.heldBytes() > heldBytesMax && halvings < HALVINGS_MAX;
         Optional<List<Part>> halves = tooLarge
                 ? halves(part)
                 : (2 << halvings) <= wanted
-                        ? halves(part).filter(both -> readNoMore(both, part.estimate))
+                        ? halves(part).filter(both -> readAtMost(READ_IN_HALVES_MAX, both, part.estimate))
                         : Optional.empty();
         halves.ifPresentOrElse(
-                both -> both.forEach(half -> cut(half, halvings + 1, wanted, queries)),
-                () -> queries.add(queryOf(part.slice)));
+                both -> both.forEach(half -> cut(half, halvings + 1, wanted, slices)),
+                () -> slices.add(new Sliced(queryOf(part.slice), part.estimate)));
     }
 
     /**

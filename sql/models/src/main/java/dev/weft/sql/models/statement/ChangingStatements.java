@@ -108,6 +108,7 @@ record ChangingStatements(
             List<String> retyped = trained ? alteredByTypes(change.snapshot(), seen, frozen.running(query)) : List.of();
             Feeds.Fitted fitted = fit(
                     frozen,
+                    redefined.apply(seen).definition().markedSource(),
                     encodingOptions,
                     old,
                     trained ? Holdout.of(old) : seen.options().holdout());
@@ -266,8 +267,13 @@ record ChangingStatements(
     }
 
     /** A category stays one even if it has by now so many values that a new model would embed it. That takes a second scan. */
-    private Feeds.Fitted fit(FrozenQuery source, EncodingOptions options, Encoding old, Optional<Holdout> holdout) {
-        Feeds.Fitted fitted = sources.feeds().fit(source, options, holdout);
+    private Feeds.Fitted fit(
+            FrozenQuery source,
+            Optional<SourceQuery> marked,
+            EncodingOptions options,
+            Encoding old,
+            Optional<Holdout> holdout) {
+        Feeds.Fitted fitted = sources.feeds().fit(source, marked, options, holdout);
         List<String> embedded = fitted.encoding().embedded().stream()
                 .map(Feature::column)
                 .filter(column -> options.inputs().embed().stream().anyMatch(ColumnSpelling.matching(column))
@@ -277,7 +283,7 @@ record ChangingStatements(
                 .toList();
         return embedded.size() == fitted.encoding().embedded().size()
                 ? fitted
-                : sources.feeds().fit(source, options.embeddingOnly(embedded, fitted.encoding()), holdout);
+                : sources.feeds().fit(source, marked, options.embeddingOnly(embedded, fitted.encoding()), holdout);
     }
 
     List<List<Object>> promote(ModelStatement.PromoteModel promote, Command.Context context) {

@@ -118,6 +118,7 @@ final class DefiningStatements {
         Feeds.Fitted fitted = sources.feeds()
                 .fit(
                         frozen,
+                        definition.markedSource(),
                         definition.options().encoding(),
                         definition.options().holdout());
         Encoding found =
@@ -134,7 +135,7 @@ final class DefiningStatements {
                     UUID.randomUUID().toString(),
                     Instant.now(),
                     withAffordableChecks(sized.fittedTo(encoding), create, encoding),
-                    sources.countingAllRows(inputs, encoding, definition, frozen));
+                    definition.markedSource().isPresent() ? inputs.beside(fitted.leftOut()) : inputs);
             Model model = limits.plan(context.session().getUser(), () -> {
                 check(written, create.program());
                 return create.options().containsKey("precision") ? written : written.withDefaultPrecision();

@@ -13,6 +13,7 @@ import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.training.input.SamplingForecast;
 import dev.weft.training.input.SamplingTally;
+import dev.weft.training.input.SourceWay;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.IterationSplit;
@@ -90,6 +91,10 @@ final class Explanations {
         RunForecast forecast = trainRequest.extent() instanceof TrainRequest.For(var time)
                 ? RunForecast.ofTime(time, explanation, planningMillis / 1e3, sampling)
                 : RunForecast.ofIterations(iterations, explanation, planningMillis / 1e3, sampling);
+        SourceWay way = seesSource
+                ? TrainingStatements.withSource(() -> trainingService.wayOfSampling(
+                        model, snapshot, latest + 1, forecast.iterations(), machines.size()))
+                : SourceWay.WHOLE;
         Optional<Long> job = explain.analyze() ? run(model, trainRequest) : Optional.empty();
         List<NodeProfile> profiles = job.map(trainingService::profiles).orElse(List.of());
         List<IterationSplit> splits = job.map(trainingService::iterationTimes)
@@ -101,6 +106,10 @@ final class Explanations {
             Map<String, Object> figures = explanation.figures(planningMillis);
             figures.put("flops_per_byte", flopsPerByte);
             figures.putAll(forecast.figures(seesSource));
+            if (way.bytes() > 0) {
+                figures.put("source_way", way.words());
+                figures.put("source_bytes", (long) way.bytes());
+            }
             if (explain.analyze()) {
                 figures.put("measured_network_bytes_per_iteration", MeasuredRun.bytesPerIteration(profiles));
                 figures.put("measured_spilled_bytes_per_iteration", MeasuredRun.spilledBytesPerIteration(profiles));
@@ -115,6 +124,10 @@ final class Explanations {
             return List.of(List.of(Json.write(figures)));
         }
         return List.of(List.of(explanation.text()
+                + (way.bytes() > 0
+                        ? "Source: %s; a scan reads about %s of values\n"
+                                .formatted(way.words(), Explanation.size((long) way.bytes()))
+                        : "")
                 + forecast.text(seesSource)
                 + sampled.map(MeasuredRun::text).orElse("")
                 + MeasuredRun.text(profiles, explanation.shortage())

@@ -11,12 +11,10 @@ import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.spi.syntax.Tokens;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.ColumnSpelling;
-import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
-import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.TrainingRecipe;
@@ -47,18 +45,6 @@ record Sources(Store store, Feeds feeds, EngineServices engine) {
                 .map(version -> Versions.recipeOf(snapshot, model, version))
                 .<Set<String>>map(inUse -> Sets.difference(columnsReadBy(next), columnsReadBy(inUse)))
                 .orElse(Set.of());
-    }
-
-    /** A new model's inputs, with the share of NULL labels that a job on the same rows would find. */
-    Model.Inputs countingAllRows(
-            Model.Inputs fitted, Encoding encoding, ModelDefinition definition, FrozenQuery source) {
-        return definition
-                        .options()
-                        .validation()
-                        .flatMap(ValidationOptions::condition)
-                        .isEmpty()
-                ? fitted
-                : fitted.beside(feeds.census(source.running(definition.heldOutSource()), encoding));
     }
 
     /** The names of a source's columns, in any case. */

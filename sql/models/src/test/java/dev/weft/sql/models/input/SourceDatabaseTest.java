@@ -19,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 final class SourceDatabaseTest {
@@ -60,7 +61,7 @@ final class SourceDatabaseTest {
         String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
         return database.cut(
                 new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0),
-                new SourceScan.Sample(List.of("k"), Map.of(), 1),
+                new SourceScan.Sample(List.of("k"), Map.of(), 1, Optional.empty()),
                 wanted);
     }
 

@@ -2,7 +2,6 @@ package dev.weft.sql.models.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.sql.spi.query.QueryEstimate;
 import io.trino.spi.statistics.DoubleRange;
 import java.util.LinkedHashMap;
@@ -40,23 +39,22 @@ final class SourceSlicerTest {
     @Test
     void noSliceTurnsAnOuterJoinIntoAnInnerOne() {
         assertThat(conditions(250, sql -> estimate(sql, 1000 * share(sql), sql.contains("\"id\" >=") ? 0 : 1)))
-                .hasSize(4)
-                .allMatch(condition -> condition.contains("customer"));
+                .containsExactly("source");
     }
 
-    /** Any condition on the key would halve what its join holds. */
     @Test
-    @KnownBug(value = "source-joined-by-text-is-not-sliced", failsWith = "the slices of a join by text")
-    void aSourceWhoseOnlyKeyIsTextIsSlicedToo() {
+    void noSlicesAreMadeThatWouldEachReadAllTheTables() {
         assertThat(conditions(
-                        500, sql -> new QueryEstimate(5000, sql.contains("WHERE") ? 500 : 1000, 0, Map.of(), Map.of())))
-                .as("the slices of a join by text")
-                .hasSizeGreaterThan(1);
+                        250,
+                        sql -> new QueryEstimate(
+                                5000, 1000 * share(sql), 0, Map.of("id", new DoubleRange(0, 800)), Map.of())))
+                .containsExactly("source");
     }
 
     private static List<String> conditions(double heldBytesMax, Function<String, QueryEstimate> estimates) {
         return new SourceSlicer("source", estimates, heldBytesMax)
-                .queries(1).stream()
+                .slices(estimates.apply("source"), 1, false).stream()
+                        .map(SourceSlicer.Sliced::query)
                         .map(sql -> sql.replaceAll("(?s).* WHERE ", ""))
                         .toList();
     }

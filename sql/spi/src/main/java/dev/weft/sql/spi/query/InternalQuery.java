@@ -21,7 +21,8 @@ public record InternalQuery(
         Set<String> rechecked,
         Optional<Snapshot> snapshot,
         Map<String, String> properties,
-        Optional<FileShare> share) {
+        Optional<FileShare> share,
+        Optional<Staging> staging) {
     /** The session property under which a query gives the same rows every time, or is refused. */
     public static final String REPEATABLE = "repeatable_results";
 
@@ -37,7 +38,14 @@ public record InternalQuery(
 
     public static InternalQuery of(String sql, QuerySettings settings) {
         return new InternalQuery(
-                sql, settings, FrozenTables.NONE, Set.of(), Optional.empty(), Map.of(), Optional.empty());
+                sql,
+                settings,
+                FrozenTables.NONE,
+                Set.of(),
+                Optional.empty(),
+                Map.of(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     /** A statement that does not depend on its settings. */
@@ -50,22 +58,26 @@ public record InternalQuery(
     }
 
     public InternalQuery reading(FrozenTables frozen) {
-        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share, staging);
     }
 
     public InternalQuery rechecking(Set<String> rechecked) {
-        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share, staging);
     }
 
     public InternalQuery at(Snapshot snapshot) {
-        return new InternalQuery(sql, settings, frozen, rechecked, Optional.of(snapshot), properties, share);
+        return new InternalQuery(sql, settings, frozen, rechecked, Optional.of(snapshot), properties, share, staging);
     }
 
     public InternalQuery with(Map<String, String> properties) {
-        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share, staging);
     }
 
     public InternalQuery limitedTo(Optional<FileShare> share) {
-        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share);
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share, staging);
+    }
+
+    public InternalQuery cutBy(Optional<Staging> staging) {
+        return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share, staging);
     }
 }

@@ -46,6 +46,7 @@ public final class Optimizers implements PlanOptimizersFactory {
             WeighPlans weighPlans,
             ViewBarriers barriers,
             OneResult oneResult,
+            StageSources stageSources,
             StatsCalculator statistics,
             TaskCountEstimator nodes,
             Provider<Bypass> bypass,
@@ -60,6 +61,7 @@ public final class Optimizers implements PlanOptimizersFactory {
         optimizers.add(indexOf("PushTableWriteThroughUnion", optimizers) + 1, dealRows);
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
         optimizers.add(indexOf("SimplifyAfterPredicatePushdown", optimizers) + 1, new SpareRowFunctions());
+        optimizers.add(indexOf("OptimizeDistinctAggregations", optimizers), stageSources);
         optimizers.addAll(
                 indexOf("PostSubqueryPredicateCleanup", optimizers) + 1,
                 List.of(new NarrowSharedResults(), new SpareRowFunctions()));

@@ -11,7 +11,6 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.sparse.SparseRows;
-import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.RowCounts;
@@ -63,17 +62,13 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
-    public RowCounts census(FrozenQuery source, Encoding encoding) {
-        return RowCounts.NONE;
-    }
-
-    @Override
     public long countRows(FeedSpec spec) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public Fitted fit(FrozenQuery source, EncodingOptions options, Optional<Holdout> holdout) {
+    public Fitted fit(
+            FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout) {
         throw new UnsupportedOperationException();
     }
 

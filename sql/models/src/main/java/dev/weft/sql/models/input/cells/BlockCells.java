@@ -25,6 +25,7 @@ import java.util.function.ObjLongConsumer;
 final class BlockCells implements Cells {
     private final Type type;
     private final Block block;
+    private final boolean mayHaveNull;
 
     /** The type of the values themselves, of an array's elements, or of a map's keys. */
     private final Type scalar;
@@ -37,6 +38,7 @@ final class BlockCells implements Cells {
     BlockCells(Type type, Block block) {
         this.type = type;
         this.block = block;
+        mayHaveNull = block.mayHaveNull();
         scalar = switch (type) {
             case ArrayType array -> array.getElementType();
             case MapType map -> map.getKeyType();
@@ -53,7 +55,7 @@ final class BlockCells implements Cells {
 
     @Override
     public boolean isNull(int row) {
-        return block.isNull(row);
+        return mayHaveNull && block.isNull(row);
     }
 
     @Override

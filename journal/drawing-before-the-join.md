@@ -1,0 +1,63 @@
+# Drawing before the join
+
+## The problem
+
+A night of the main job learns from 0.25% of its source, which joins shipments with the aggregates of their readings. Yet each scan joined and aggregated all rows, and then threw nearly all away.
+On two nodes of 1 GB, such a job read its columns seven times, and took 15 to 30 times as long as a query that sums them. With scattered whole numbers for keys, every slice read all tables again.
+With tracking numbers there were no slices: on one node of 1 GB, `CREATE MODEL` ran out of memory at three million shipments.
+
+## The order had to change first
+
+We had thought that this was a matter of pushing a condition down. But there was no condition to push.
+
+- A row's segment came from a hash of all its values, which exist only after the join.
+- Its position needed the exact number of rows in all earlier segments, and under an inner join that is the whole join again. [Slices](source-slices.md) had been chosen for this reason.
+
+| Way to do without those counts | Verdict |
+|---|---|
+| Count the id's table, and pass its other rows on hollow | Exact only for a left join that keeps every row once. The order would depend on the plan |
+| Join the keys alone, to count | It holds and shuffles every key, which is most of the cost |
+| Record a cursor in each version | `training_batch` and a job that goes on would need the history of all runs |
+| Treat each 64th of the ids as a source of its own | The collectors would not change. But a job that needs half of the rows would scan 32 times, and a rare class needs far more than its 64th |
+| Take the size from the tables' growth | A source that keeps its last twelve months does not grow, and its segments would be fed twice |
+| **Give each segment a quota, from a fixed sample of ids** | Built. The others were dropped by reasoning |
+
+So a model that is *drawn by its ids* has segments and held-out ranks by the hash of the id. Each class has a *pilot*: a fixed range of ids that had 65,536 to 131,072 rows at the fit, or the whole class. Pilots give each class's
+size to 0.4%, and every segment feeds an equal part of that. A segment with more rows leaves some out, others in each pass, and one with fewer repeats some. By arithmetic, that is under 1% of the rows. The order is defined on the
+source's rows alone, so drawing before and after the join give the same batches, and the choice between them is free.
+
+One pilot for all classes would have had 7 rows of a class of 0.01%. Held-out rows are weighed by their ranks' bounds, since a pilot may have none of a day's.
+
+## Stages
+
+`StageSources` cuts the plan below its joins, into *branches* that read tables row by row. A stage runs the same query, but only one branch is left of it, and its rows go to the store. The last query reads those files in the branches' place.
+
+| Option | Verdict |
+|---|---|
+| A condition on the id's hash, which Trino carries across equal keys | It needs no copies. But a rare class wants a quarter or all of the ids, and readings have no label. A grouping by scattered keys also cannot be cut into pieces, so a kill would repeat all |
+| Trino's dynamic filters | They give up beyond some thousand keys |
+| Temporary tables in the snapshot's place | Vectors would be read and copied, and a table that is used twice needs two copies under one name |
+| Let Trino spill in more parts | No new files, but nothing is kept after a fault |
+| **Copy the chosen rows, and filter the next table by their keys** | Built. One mechanism serves equal keys, other keys, keys of several columns, and, without a filter, partitioning |
+
+The Bloom filter has 16 bits for a key, and all five bits of a key in one word. A wrong pass costs room and finds no partner, so no filter is kept.
+A label or key that can fail is computed under `try`, since the join may drop its row. Under another user's view it is not computed at all. Stages have shares of files, and are kept as any scan's pieces are.
+
+Trino takes a table function for an empty table, and would broadcast it. So joins with a stage get their distribution at the cut.
+
+## Fitting
+
+`CREATE MODEL` and `REFIT` take one in 8 to 256 of the ids, for at least 262,144 rows. A further stage then looks for rows of other classes than those found. It is skipped for a boolean, and reads only the id's table if there are none.
+If the label is not in that table, it joins all rows. The rows that a holdout's condition leaves out are counted in the same pass, where they had a scan of their own.
+
+A sample of ids misses an id that many rows share, such as an empty text, or is swamped by it. So the first stage counts all its rows in 256 bins of ids. If over 1% stand out, the fit takes all rows and the old order, and a job fails and asks for a `REFIT`.
+
+## What is left
+
+- A stored model keeps the old order until its next `REFIT`, and so does one that was fitted to under two million rows, or has a `sample_weight`.
+- Rare keys are counted in all rows. Once a model with embeddings repeats a row, which a rare class does within a few nights, each pass joins everything.
+- A partition needs room for its tables' columns three times over. Without it, ranges of a whole number read the tables again, as before.
+- Only one key is partitioned by. A second large table on another key is read by every slice.
+- Nothing tells beforehand how much a link will filter. A large table whose keys nearly all occur among the chosen rows is copied whole.
+- The query for the commonest terms of a bag, and those by which `REFIT` compares two queries, have no stages.
+- Nothing ran on more than three nodes.

@@ -1,0 +1,176 @@
+package dev.weft.acceptance.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.harness.Await;
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A cluster that draws or partitions even small tables before their joins must train what one does that joins all rows first. */
+@TestMethodOrder(MethodOrderer.MethodName.class)
+final class StagedSourcesTest {
+    private static final String SMALL_SAMPLES = "-Dweft.sample-rows=512";
+    private static final int SOURCES = 7;
+
+    private static final String OF_SHIPMENT = " JOIN (SELECT id, max(t) AS t FROM readings GROUP BY id) r USING (id)";
+    private static final String NATURAL =
+            ", id = 'id', holdout = 'day > 100', holdout_rows = 200) AS SELECT id, day, x, v, t, late FROM shipments"
+                    + OF_SHIPMENT;
+
+    private static LocalCluster staged;
+    private static LocalCluster whole;
+
+    @BeforeAll
+    static void start() {
+        var other = CompletableFuture.supplyAsync(() -> start(2, SMALL_SAMPLES + " -Dweft.stage-buckets=0"));
+        staged = start(3, SMALL_SAMPLES + " -Dweft.stage-buckets=2 -Dweft.scan-pieces=3");
+        whole = other.join();
+    }
+
+    private static LocalCluster start(int nodes, String options) {
+        LocalCluster cluster = LocalCluster.of(nodes)
+                .gateways(1)
+                .coresPerNode(1)
+                .javaOptions(options)
+                .start();
+        try (Sql sql = cluster.connect()) {
+            RandomJoins.TABLES.forEach(sql::execute);
+        }
+        return cluster;
+    }
+
+    @AfterAll
+    static void stop() {
+        staged.close();
+        whole.close();
+    }
+
+    static Stream<String> models() {
+        var joins = new RandomJoins(70);
+        return IntStream.range(0, SOURCES).mapToObj(joins::model);
+    }
+
+    @ParameterizedTest
+    @MethodSource("models")
+    void anySourceGivesTheSameBatches(String model) {
+        var expected = CompletableFuture.supplyAsync(() -> trained(whole, model));
+        assertThat(trained(staged, model)).as(model).isEqualTo(expected.join());
+    }
+
+    @Test
+    void explainSaysWhichWayIsTaken() {
+        try (Sql sql = staged.connect()) {
+            create(sql, NATURAL);
+            assertThat((String) sql.value("EXPLAIN TRAIN MODEL m FOR 6 ITERATIONS"))
+                    .contains("rows of main.shipments are drawn by their id, with their partners in main.readings");
+            create(sql, ") AS SELECT x, t, late FROM shipments" + OF_SHIPMENT);
+            assertThat((String) sql.value("EXPLAIN TRAIN MODEL m FOR 6 ITERATIONS"))
+                    .contains("all rows of main.shipments and main.readings are copied into 2 partitions");
+        }
+    }
+
+    /** The second job begins in the midst of a pass, of whose start it reads nothing. */
+    @Test
+    void jobsGoOnFromEachOtherAsOneWould() {
+        try (Sql sql = staged.connect();
+                Sql other = whole.connect()) {
+            create(sql, NATURAL);
+            for (int version : new int[] {70, 76}) {
+                sql.execute("TRAIN MODEL m TO VERSION " + version);
+            }
+            create(other, NATURAL);
+            other.execute("TRAIN MODEL m TO VERSION 76");
+            assertThat(resultIn(sql, 76)).isEqualTo(resultIn(other, 76));
+            String batch = "SELECT * FROM TABLE(training_batch(model => 'm', iteration => 73)) ORDER BY 1, 2";
+            assertThat(sql.rows(batch)).hasSize(64).isEqualTo(other.rows(batch));
+        }
+    }
+
+    @Test
+    void aFitToASampleFindsAClassOfOneRow() {
+        try (Sql sql = staged.connect()) {
+            assertThat(create(
+                                    sql,
+                                    ", id = 'id') AS SELECT id, x, t, IF(day = 77 AND customer = 2708, 'lost', IF(code = 'n/a', 'unseen', code)) AS late FROM shipments"
+                                            + OF_SHIPMENT)
+                            .toString())
+                    .contains("estimated from a sample", "one of 4 classes");
+        }
+    }
+
+    @Test
+    void aLabelIsNotComputedForRowsThatTheJoinDrops() {
+        String model =
+                ", id = 'id') AS SELECT id, x, t, CAST(code AS integer) > 1 AS late FROM shipments" + OF_SHIPMENT;
+        assertThat(trained(staged, model)).isEqualTo(trained(whole, model));
+    }
+
+    @Test
+    void idsThatManyRowsShareAreNotDrawnBy() {
+        String model = ", id = 'id') AS SELECT id, x, t, late FROM parcels LEFT" + OF_SHIPMENT;
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE parcels AS SELECT * FROM shipments");
+            assertThat(create(sql, model).toString()).contains("estimated from a sample");
+            sql.execute("UPDATE parcels SET id = '' WHERE day < 20");
+            assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("share a few ids");
+            assertThat(sql.rows("ALTER MODEL m REFIT").toString()).doesNotContain("estimated from a sample");
+            sql.execute("TRAIN MODEL m TO VERSION 1");
+        }
+    }
+
+    /** It comes last, and leaves a node down. */
+    @Test
+    void whenANodeIsKilledOnlyTheMissingPiecesAreReadAgain() {
+        String slow = NATURAL.replace(
+                "FROM readings",
+                "FROM readings WHERE reduce(sequence(1, 300), t * 1e0, (s, k) -> sin(s + t), s -> s) < 2");
+        try (Sql sql = staged.connect()) {
+            create(sql, slow);
+            int before = staged.node(0).log().length();
+            sql.execute("TRAIN MODEL m TO VERSION 6 WITH (wait = false)");
+            Await.until(
+                    "the shipments are kept",
+                    () -> staged.node(0).log().indexOf("of main.shipments aside", before) >= 0);
+            staged.node(2).kill();
+            Await.until(
+                    "the job ends",
+                    () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE ended_at IS NULL") == 0);
+
+            assertThat(resultIn(sql, 6)).isEqualTo(trained(whole, slow).getLast());
+            assertThat(staged.node(0).log().substring(before))
+                    .as("a scan that starts anew plans anew")
+                    .containsOnlyOnce("Reading a source in");
+        }
+    }
+
+    private static List<Object> trained(LocalCluster cluster, String model) {
+        try (Sql sql = cluster.connect()) {
+            List<List<Object>> report = create(sql, model);
+            sql.execute("TRAIN MODEL m TO VERSION 6");
+            return List.of(report, resultIn(sql, 6));
+        }
+    }
+
+    private static List<List<Object>> create(Sql sql, String model) {
+        sql.execute("DROP MODEL IF EXISTS m");
+        return sql.rows("CREATE MODEL m WITH (label = 'late', hidden = ARRAY[4], batch_size = 64" + model);
+    }
+
+    private static List<List<Object>> resultIn(Sql sql, int version) {
+        return sql.rows(
+                "SELECT fingerprint, v.holdout_loss, source_rows FROM m.versions v JOIN system.jobs USING (job_id) WHERE v.version = "
+                        + version);
+    }
+}

@@ -1,0 +1,186 @@
+package dev.weft.training.input.spool;
+
+import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.membership.Member;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.EncodingOptions;
+import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.encoding.fit.ColumnRoles;
+import dev.weft.training.encoding.fit.EncodingFitter;
+import dev.weft.training.encoding.fit.SplitProfile;
+import dev.weft.training.input.FeedException;
+import dev.weft.training.input.Feeds.Fitted;
+import dev.weft.training.input.order.IdRange;
+import dev.weft.training.input.scan.ScanResult;
+import dev.weft.training.input.scan.ScanRunner;
+import dev.weft.training.input.scan.SourceEngine;
+import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.SurveyResult;
+import dev.weft.training.input.scan.WantedRows;
+import dev.weft.training.source.FrozenQuery;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Fits an encoding to a source. Where that has large joins and its id comes from one table, a sample of the ids will do, and the model's
+ * rows are from then on drawn by their ids. See journal/drawing-before-the-join.md.
+ */
+final class SourceFitter {
+    /** A larger sample than one in two to this power saves too little. */
+    private static final int SAMPLE_BITS_MIN = 3;
+
+    /** A smaller one would cost as much, since all of the tables are read anyway. */
+    private static final int SAMPLE_BITS_MAX = 8;
+
+    /** A source has fewer rows than the table of its ids. If it has so many times fewer, a larger sample is taken. */
+    private static final int SAMPLE_SHORTFALL_MAX = 4;
+
+    private final ClusterNode node;
+    private final ScanRunner scans;
+    private final SourceEngine engine;
+    private final FrozenQuery source;
+    private final Optional<FrozenQuery> marked;
+    private final EncodingOptions options;
+    private final Optional<Holdout> holdout;
+    private final ColumnRoles roles;
+    private long lastStart;
+
+    SourceFitter(
+            ClusterNode node,
+            ScanRunner scans,
+            SourceEngine engine,
+            FrozenQuery source,
+            Optional<FrozenQuery> marked,
+            EncodingOptions options,
+            Optional<Holdout> holdout) {
+        this.node = node;
+        this.scans = scans;
+        this.engine = engine;
+        this.source = source;
+        this.marked = marked;
+        this.options = options;
+        this.holdout = holdout;
+        roles = ColumnRoles.assign(engine.columns(source), options);
+    }
+
+    Fitted fit() {
+        return surveyed().get();
+    }
+
+    /** Gives the fit, or what makes it with another scan, which must wait until this one's memory is free. */
+    private Supplier<Fitted> surveyed() {
+        try {
+            Optional<Supplier<Fitted>> sampled = fittedToSample(firstSampleBits());
+            if (sampled.isPresent()) {
+                return sampled.get();
+            }
+        } catch (FeedException.SharedIds _) {
+            // No sample of these ids is like the whole.
+        }
+        lastStart = node.clock().nanos();
+        try (SurveyResult whole = surveyed(Optional.empty())) {
+            return fitted(whole.profile(), Optional.empty());
+        }
+    }
+
+    /** A few rows may have most of a column of weights, and a sample would miss them. */
+    private int firstSampleBits() {
+        boolean mayBeLarge = source.attached().isPresent() || bitsFor(engine.storedRows(source)) >= SAMPLE_BITS_MIN;
+        return roles.id() >= 0 && roles.weight() < 0 && mayBeLarge
+                ? bitsFor(engine.rowsBeforeJoins(
+                        marked.orElse(source), survey(Optional.of(WantedRows.with(id(), IdRange.sample(0))))))
+                : 0;
+    }
+
+    private static int bitsFor(long rows) {
+        return Math.min(SAMPLE_BITS_MAX, IdRange.bitsFor(rows, IdRange.SAMPLE_ROWS));
+    }
+
+    private Optional<Supplier<Fitted>> fittedToSample(int bits) {
+        if (bits < SAMPLE_BITS_MIN) {
+            return Optional.empty();
+        }
+        IdRange ids = IdRange.sample(bits);
+        long rows;
+        lastStart = node.clock().nanos();
+        try (SurveyResult sample = surveyed(Optional.of(WantedRows.with(id(), ids)))) {
+            SplitProfile profile = sample.profile();
+            // The copies of a row without an id have sides of their own, which only a count of all rows can tell.
+            if (!profile.hasFewRowsForAnId() || (holdout.isPresent() && profile.hasNullIds())) {
+                return Optional.empty();
+            }
+            rows = profile.rows();
+            if (rows >= IdRange.SAMPLE_ROWS / SAMPLE_SHORTFALL_MAX) {
+                return Optional.of(fitted(profile, Optional.of(ids)));
+            }
+        }
+        return fittedToSample(bitsFor(rows * ids.oneIn()));
+    }
+
+    /** Looks for the rows of classes that the sample lacks. Usually the id's table shows that there are none, and nothing else is read. */
+    private void findOtherClasses(SplitProfile profile) {
+        Optional<PredictionTarget.Classes> found =
+                profile.classes().filter(classes -> !(classes.type().equals("boolean") && classes.width() == 2));
+        if (found.isPresent()) {
+            var others =
+                    new WantedRows.Band(IdRange.sample(0), Set.of(WantedRows.OTHER_CLASS), 0, WantedRows.Side.BOTH);
+            try (SurveyResult rest =
+                    surveyed(Optional.of(new WantedRows(id(), found, Optional.empty(), List.of(others))))) {
+                profile.addClassesOf(rest.profile());
+            }
+        }
+    }
+
+    private Supplier<Fitted> fitted(SplitProfile profile, Optional<IdRange> sample) {
+        double seconds = (node.clock().nanos() - lastStart) / 1e9 - SamplingCosts.SECONDS_OF_A_COLD_START;
+        int cores = node.membership().alive().stream()
+                .filter(Member::takesWork)
+                .mapToInt(Member::cores)
+                .sum();
+        sample.ifPresent(_ -> findOtherClasses(profile));
+        var fitter = new EncodingFitter(
+                profile,
+                options,
+                (column, limit) -> engine.commonValues(source, roles, holdout, sample, column, limit));
+        Optional<EncodingOptions> others = fitter.optionsForAnotherScan();
+        if (others.isPresent()) {
+            return new SourceFitter(node, scans, engine, source, marked, others.get(), holdout)::fit;
+        }
+        Encoding found = fitter.encoding(engine.storedRows(source));
+        Encoding split =
+                holdout.map(share -> profile.alike().split(found, share)).orElse(found);
+        RowCounts leftOut = profile.leftOut().counts();
+        long oneIn = sample.map(IdRange::oneIn).orElse(1L);
+        var fitted = new Fitted(
+                sample.isEmpty()
+                        ? split
+                        : split.drawnById(new Encoding.IdSample(
+                                oneIn, profile.rowsOfClasses(oneIn), (double) leftOut.rows() / profile.rows())),
+                leftOut.times(oneIn),
+                Math.max(0, seconds) * cores);
+        return () -> fitted;
+    }
+
+    private SurveyResult surveyed(Optional<WantedRows> sample) {
+        var survey = new SurveyResult(roles);
+        try (ScanResult scan = scans.run(marked.orElse(source), survey(sample))) {
+            survey.gather(scan);
+            return survey;
+        } catch (RuntimeException e) {
+            survey.close();
+            throw e;
+        }
+    }
+
+    private SourceScan.Survey survey(Optional<WantedRows> sample) {
+        return new SourceScan.Survey(roles, holdout, marked.isPresent(), sample);
+    }
+
+    private String id() {
+        return roles.columns().get(roles.id()).name();
+    }
+}
