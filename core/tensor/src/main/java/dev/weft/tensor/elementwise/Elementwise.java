@@ -27,12 +27,13 @@ import java.util.Map;
  * above zero, and is stored as {@link Float#NaN}.
  */
 public final class Elementwise {
-    /** It holds whole segments of a {@link Quantization}. */
-    private static final int STRIP = 512;
+    /** The elements of a strip at least and at most. It holds whole segments of a {@link Quantization}. */
+    private static final int STRIP_MIN = 512;
 
-    private static final int STRIP_BYTES = STRIP * Float.BYTES;
-    /** The room for one strip. The padding keeps the strips from falling on the same cache sets. */
-    private static final int SLOT_BYTES = STRIP_BYTES + Matrix.ALIGNMENT;
+    private static final int STRIP_MAX = 2048;
+
+    /** The elements that the strips of a short formula may have together. Longer strips take fewer calls. */
+    private static final int CACHED_ELEMENTS = 8192;
 
     private static final Scratch SLOTS = new Scratch();
 
@@ -47,9 +48,17 @@ public final class Elementwise {
 
     private final Step[] steps;
     private final boolean sharesScales;
+    private final int strip;
+
+    /** The room for one strip. The padding keeps the strips from falling on the same cache sets. */
+    private final int slotBytes;
 
     private Elementwise(List<Step> steps) {
         this.steps = steps.toArray(Step[]::new);
+        // One input is usually read where it lies.
+        this.strip = Math.clamp(
+                Integer.highestOneBit(CACHED_ELEMENTS / Math.max(1, steps.size() - 1)), STRIP_MIN, STRIP_MAX);
+        this.slotBytes = strip * Float.BYTES + Matrix.ALIGNMENT;
         this.sharesScales = steps.stream()
                 .anyMatch(
                         step -> step instanceof Unary unary && unary.function().quantization() != Quantization.NONE);
@@ -76,19 +85,19 @@ public final class Elementwise {
         int evaluated = out instanceof RoundedRows rounded ? stepsBefore(rounded.quantization()) : steps.length;
         long to = out instanceof Matrix floats ? Raw.address(floats) : 0;
         // Each step has a slot for its strip. After them come a spare strip and the address of each step's values.
-        long slots = SLOTS.take((steps.length + 1L) * (SLOT_BYTES + Long.BYTES)).address();
-        long spare = slots + (long) steps.length * SLOT_BYTES;
-        long addresses = spare + SLOT_BYTES;
-        int rowsInStrip = Math.clamp(STRIP / Math.max(1, out.cols()), 1, Math.max(1, out.rows()));
-        prepare(inputs, parameters, out, slots, Math.min(STRIP, rowsInStrip * out.cols()) * Float.BYTES);
+        long slots = SLOTS.take((steps.length + 1L) * (slotBytes + Long.BYTES)).address();
+        long spare = slots + (long) steps.length * slotBytes;
+        long addresses = spare + slotBytes;
+        int rowsInStrip = Math.clamp(strip / Math.max(1, out.cols()), 1, Math.max(1, out.rows()));
+        prepare(inputs, parameters, out, slots, Math.min(strip, rowsInStrip * out.cols()) * Float.BYTES);
         for (int row = 0; row < out.rows(); row += rowsInStrip) {
             int rows = Math.min(rowsInStrip, out.rows() - row);
-            for (int col = 0; col < out.cols(); col += STRIP) {
-                int cols = Math.min(STRIP, out.cols() - col);
+            for (int col = 0; col < out.cols(); col += strip) {
+                int cols = Math.min(strip, out.cols() - col);
                 int rowBytes = cols * Float.BYTES;
                 int bytes = rows * rowBytes;
                 for (int i = 0; i < evaluated; i++) {
-                    long values = slots + (long) i * SLOT_BYTES;
+                    long values = slots + (long) i * slotBytes;
                     Step step = steps[i];
                     if (step instanceof Binary(var function, int left, int right)) {
                         Strips.apply(function, valuesOf(addresses, left), valuesOf(addresses, right), values, bytes);
@@ -140,7 +149,7 @@ public final class Elementwise {
     /** Checks the inputs, and fills the strips that never change. */
     private void prepare(Values[] inputs, double[] parameters, Values out, long slots, int bytes) {
         for (int i = 0; i < steps.length; i++) {
-            long slot = slots + (long) i * SLOT_BYTES;
+            long slot = slots + (long) i * slotBytes;
             if (steps[i] instanceof Leaf(Formula.Constant(float value))) {
                 Raw.fillVectors(slot, bytes, value);
             } else if (steps[i] instanceof Leaf(Formula.Parameter(int index))) {

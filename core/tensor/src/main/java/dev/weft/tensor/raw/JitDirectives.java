@@ -19,7 +19,8 @@ import javax.management.ObjectName;
  * <p>Until a kernel is compiled, the hundreds of Vector API methods that it calls are hotter than it is, and C2 would
  * spend seconds on them first. They are only ever of use inlined, which they still are.
  *
- * <p>A kernel that is inlined into its callers is compiled over and over, and may exceed C2's limits on inlining there.
+ * <p>A kernel that is inlined into its callers is compiled over and over, and may exceed C2's limits on inlining there. The
+ * ways into the kernels are not inlined either: with all of them in it, the executor's loop took a second to compile, each time.
  *
  * <p>A method whose name begins with {@code loop} is taken for such a kernel.
  */
@@ -42,6 +43,19 @@ final class JitDirectives {
              "-dev/weft/tensor/fold/Folds.*Row",
              "-dev/weft/tensor/product/OrthogonalTiles.largest",
              "-dev/weft/tensor/product/OrthogonalTiles.scale",
+             "-dev/weft/tensor/product/Products.multiply*",
+             "-dev/weft/tensor/product/Products.pack*",
+             "-dev/weft/tensor/product/FinishedProducts.multiply",
+             "-dev/weft/tensor/product/IntegerBlocking.multiply",
+             "-dev/weft/tensor/product/RoundedRows.widen",
+             "-dev/weft/tensor/product/RoundedRows.round",
+             "-dev/weft/tensor/product/RoundedRows.in*",
+             "-dev/weft/tensor/product/OrthogonalTiles.apply",
+             "-dev/weft/tensor/onednn/Primitive.run",
+             "-dev/weft/tensor/elementwise/Elementwise.apply",
+             "-dev/weft/tensor/fold/Folds.rows*",
+             "-dev/weft/tensor/wire/MatrixCodec.encode*",
+             "-dev/weft/tensor/wire/MatrixCodec.decode*",
              "-dev/weft/tensor/raw/Raw.fillVectors"]""";
     private static final String DIRECTIVE = """
             [{match: ["dev/weft/tensor/product/Generated*.*",
