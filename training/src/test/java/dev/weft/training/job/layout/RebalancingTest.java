@@ -75,7 +75,7 @@ final class RebalancingTest {
             ModelDefinition.of(
                     Map.ofEntries(
                             Map.entry("label", "y"),
-                            Map.entry("hidden", List.of(1024L, 512L, 256L)),
+                            Map.entry("hidden", List.of(1024L, 384L, 256L)),
                             Map.entry("batch_size", 4096L),
                             Map.entry("precision", "int8"),
                             Map.entry("embed", List.of("customer", "lane")),
