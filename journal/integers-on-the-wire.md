@@ -30,7 +30,7 @@ These are for 64 rows by 1,024 of normal values, as the best of a second's runs 
 | Partial sums with a deviation of 55 steps, whose entropy is 7.83 | 8.05 | 0.80 | 0.60, with the addition | 1.48, 1.80 |
 | The same, gated | 4.07 | 0.73 | 0.68 | 1.89, 2.06 |
 
-We had guessed 0.45 ns. The blocks are short, so each of their four passes pays its own start, and sums are read as doubles. On one machine the code then cost more than the bytes, so there integers go as plain bytes.
+We had guessed 0.45 ns. The blocks are short, so each of their four passes pays its own start, and sums are read as doubles. On one machine the code then cost more than the bytes, so there integers go as plain bytes, which is now [how they are held](round-once.md).
 
 On `quarter` an iteration sends 6.8 GB where it sent 10.0. That is 68%, against a target of 60%.
 

@@ -299,7 +299,7 @@ final class LayoutSearch {
         return withBestGroups(trial, best);
     }
 
-    /** The sums of an integer product fall out of the cache beyond 128 rows, which only dear messages make up for. */
+    /** More than 128 rows of integers have paid only where messages are dear. See journal/round-once.md. */
     private static int microBatchMax(Layout layout) {
         return layout.grain().batch() > 1 && layout.wire() != MatrixCodec.Effort.TIGHT ? 128 : Integer.MAX_VALUE;
     }

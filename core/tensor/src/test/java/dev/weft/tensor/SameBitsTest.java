@@ -9,6 +9,7 @@ import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.Products;
+import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -71,9 +72,27 @@ final class SameBitsTest {
             Matrix c = Matrix.zeros(9, 12);
             Products.multiply(
                     a, false, b, false, c, false, Summation.inAnyOrder(Quantization.SIGNED, Grid.of(inner)), 0);
+            requireSameBitsFromBytes(a);
             Matrix mirrored = Matrix.zeros(12, 9);
             Products.multiply(b, true, a, true, mirrored, false, Summation.inOrder(Quantization.UNSIGNED), 0);
             return Long.toHexString(Fingerprint.of(mirrored, Fingerprint.of(c, 0, 0, 0), 0, 0));
+        }
+
+        private static void requireSameBitsFromBytes(Matrix values) {
+            int rows = values.rows();
+            int cols = values.cols();
+            Elementwise rounding =
+                    Elementwise.compile(new Formula.Unary(UnaryFunction.INT8_SIGNED, new Formula.Input(0)));
+            Matrix floats = Matrix.zeros(rows, cols);
+            Matrix widened = Matrix.zeros(rows, cols);
+            RoundedRows bytes = RoundedRows.in(
+                    Samples.dirty(RoundedRows.bytes(rows, cols)), rows, cols, Quantization.SIGNED, () -> floats);
+            rounding.apply(new Matrix[] {values}, new double[0], floats, 0, 0);
+            rounding.apply(new Matrix[] {values}, new double[0], bytes, 0, 0);
+            bytes.copyTo(widened);
+            if (widened.data().mismatch(floats.data()) >= 0) {
+                throw new AssertionError("holding rows as bytes changed the bits");
+            }
         }
 
         private static String compute() {
