@@ -23,6 +23,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Drawing before the join](drawing-before-the-join.md) | How a night joins only the rows that it needs, and how other joins are partitioned |
 | [Keeping what was drawn](kept-samples.md) | How a scan outlasts its nodes and its leader |
 | [One pass](one-pass.md) | How one scan gives the batches, the held-out rows and the counts, though rows repeat |
+| [Drawing by class](drawing-by-class.md) | How a rare label gets half of each batch, and why only for two passes |
 | [Series and free text](series-and-text.md) | How readings in their order, and words, become inputs |
 | [Keys without a map](embeddings.md) | How tables of vectors are addressed, spread, updated and committed |
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |

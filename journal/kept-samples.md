@@ -98,4 +98,4 @@ An absent leader hands over without waiting for its piece, so that one may be re
 **Drawing before the join.** Where the `id` comes from one table, a first scan of that table, in shares of files, chooses the ids. Its result is kept under a name, as the repeated hashes are. The join then has a small side, so `DivisibleTables` shares out the large one.
 An aggregation by the `id` needs the shares' partial rows brought together, which is what a gather does. Where keys are scattered, partition once: units of files shelve their rows by bucket, and a second scan's units are the buckets.
 
-**Drawing by class.** A draw would have a window and a count for each class. They add up as today's do, so pieces are unchanged. The classes' sizes are a guess that the scan checks, like the number of rows, and the recorded draw already outlives its leader.
+**Drawing by class** has been [built](drawing-by-class.md) too.

@@ -94,7 +94,9 @@ public sealed interface Operator {
         /** One column: the weight of each example's class, times its own. */
         WEIGHTS,
         /** Those weights, divided by their mean over all rows that the job can train on. */
-        RELATIVE_WEIGHTS
+        RELATIVE_WEIGHTS,
+        /** A column for each class: the logarithm of how much oftener than in the source it is drawn at this example's place. */
+        LOG_CHANCES
     }
 
     default Alignment alignment() {

@@ -24,24 +24,39 @@ public sealed interface PredictionTarget {
 
     int width();
 
+    /** @param meanWeight of the rows, without their class's */
+    record ClassSize(long rows, double meanWeight) {}
+
     /**
      * @param values the text of each class, in the order of the column's type
      * @param weights one for each class
      * @param reserved the classes that come next, which the model had before this version was restored. They have no probability
+     * @param fitted for each class, or none if an older release fitted them
      */
     record Classes(
             String column,
             String type,
             List<String> values,
             List<Double> weights,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> reserved)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> reserved,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ClassSize> fitted)
             implements PredictionTarget {
         public Classes {
             reserved = Objects.requireNonNullElse(reserved, List.of());
+            fitted = Objects.requireNonNullElse(fitted, List.of());
         }
 
         public Classes(String column, String type, List<String> values, List<Double> weights) {
-            this(column, type, values, weights, List.of());
+            this(column, type, values, weights, List.of(), List.of());
+        }
+
+        /** For each class, the weight of its fitted rows in the loss. */
+        public double[] fittedWeights() {
+            return IntStream.range(0, fitted.size())
+                    .mapToDouble(at -> weights.get(at)
+                            * fitted.get(at).rows()
+                            * fitted.get(at).meanWeight())
+                    .toArray();
         }
 
         /** The position of the class that an option names, which may spell a number in another way. */

@@ -1,6 +1,7 @@
 package dev.weft.training.input;
 
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.source.DrawnRows;
 import java.util.Optional;
 
 /**
@@ -31,6 +32,11 @@ public interface Feed extends AutoCloseable {
 
     /** How well the source's rows fit the encoding, which is known once there has been a spool. It does not block. */
     Optional<RowCounts> counts();
+
+    /** How many examples of each class come before a position that a spool has covered. It is empty if all have the same chance, and does not block. */
+    default Optional<DrawnRows> drawnBefore(long position) {
+        return Optional.empty();
+    }
 
     @Override
     void close();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.ExtraInputs;
 import dev.weft.language.IntegerProducts;
+import dev.weft.language.Operator;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
 import dev.weft.language.Signature;
@@ -15,6 +16,7 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.fit.InputGroups;
 import java.nio.ByteBuffer;
@@ -149,6 +151,24 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
     /** Refuses a new model whose program would crowd the nodes' heaps for as long as it is in use. */
     public void requireRoomForProgram() {
         BoundPrograms.requireRoomFor(text());
+    }
+
+    /** Refuses chances for a class that the model lacks, or for a program that would learn the odds of its batches. */
+    public void requireChancesToFit(Store store) {
+        if (!options().drawsByClass()) {
+            return;
+        }
+        if (!program().reads(Operator.BatchPart.LOG_CHANCES)) {
+            throw ModelException.invalid(
+                    "Option 'class_chances' needs a loss that adds log_chances[i] to the logits, as in cross_entropy(z[i] + log_chances[i], labels[i])");
+        }
+        var classes = (PredictionTarget.Classes) encoding(store).target().orElseThrow();
+        for (String name : options().classChances().given().keySet()) {
+            if (classes.positionOf(name).isEmpty()) {
+                throw ModelException.invalid(
+                        "class_chances names '%s', which is no class of '%s'", name, classes.column());
+            }
+        }
     }
 
     private BoundPrograms.Text text() {

@@ -2,10 +2,12 @@ package dev.weft.training.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
+import dev.weft.language.network.ClassShares;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.InputOptions;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.source.SourceQuery;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,6 +83,23 @@ public record ModelDefinition(
                 .orElse(this);
     }
 
+    /** A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise. */
+    public ModelDefinition drawingFrom(Encoding encoding) {
+        if (options.network().isEmpty()
+                || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
+            return this;
+        }
+        ModelOptions chosen = options.drawing().isEmpty() && ClassDrawing.suits(encoding)
+                ? options.with(Map.of(ClassDrawing.NAME, "auto"))
+                : options;
+        if (!chosen.drawsByClass()) {
+            return this;
+        }
+        ModelOptions started = chosen.startingAt(ClassShares.of(classes.fittedWeights()));
+        return new ModelDefinition(
+                started, source, started.expansion().orElseThrow(), transform, evenTies, precisionByWidth);
+    }
+
     private ModelDefinition withOption(String name, Object value) {
         Map<String, Object> values = options.values();
         values.put(name, value);
@@ -96,7 +115,8 @@ public record ModelDefinition(
         // today's.
         boolean sameNetwork = altered.network().isEmpty()
                 || (altered.network().equals(options.network())
-                        && altered.optimization().equals(options.optimization()));
+                        && altered.optimization().equals(options.optimization())
+                        && altered.drawsByClass() == options.drawsByClass());
         return new ModelDefinition(
                 altered,
                 source,

@@ -4,8 +4,10 @@ import static dev.weft.training.model.ModelException.invalid;
 import static dev.weft.training.model.OptionValues.concat;
 import static dev.weft.training.model.OptionValues.nameOf;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import dev.weft.language.Precision;
+import dev.weft.language.network.ClassShares;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
@@ -16,6 +18,7 @@ import dev.weft.planner.layout.Geometry;
 import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.InputOptions;
+import dev.weft.training.source.ClassChances;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ import java.util.SortedMap;
  * @param boundedDates the opposite of {@code extrapolate_dates}, so that it is false for a model that is older than the option
  * @param geometry as {@link Geometry} reads it
  * @param ownQuantile what a program of the model's own estimates, or 0 for the mean. Only the measures of the model use it
+ * @param drawing empty if nobody has named chances, and none were chosen for the model, which then has equal ones
  */
 public record ModelOptions(
         Optional<String> label,
@@ -55,7 +59,8 @@ public record ModelOptions(
         String geometry,
         Precision precision,
         Optional<String> sampleWeight,
-        double ownQuantile) {
+        double ownQuantile,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<ClassDrawing> drawing) {
     private static final List<String> OF_THE_NETWORK =
             concat(List.of("hidden", "activation", "dropout"), DesignOptions.NAMES);
 
@@ -80,7 +85,7 @@ public record ModelOptions(
             OptimizerOptions.ALTERABLE,
             List.of("dropout"),
             HOUSEKEEPING,
-            List.of("geometry", "precision"));
+            List.of("geometry", "precision", ClassDrawing.NAME));
 
     /** The options that a refit can change. They say how columns become inputs, and how much each row counts. */
     private static final List<String> REFITTABLE = List.of(
@@ -188,7 +193,8 @@ public record ModelOptions(
                 // This makes some rows count for more. It is off because it needs a column of weights. Name one when
                 // rows differ in importance. See docs/standard-network.md.
                 values.text("sample_weight"),
-                ownProgram ? DesignOptions.quantile(values) : 0);
+                ownProgram ? DesignOptions.quantile(values) : 0,
+                ClassDrawing.from(values));
         for (String name : OF_THE_NETWORK) {
             if (ownProgram && values.has(name) && !name.equals("quantile")) {
                 throw invalid("Option '%s' describes the standard network, which USING RECURSIVE replaces", name);
@@ -199,6 +205,9 @@ public record ModelOptions(
         }
         if (!options.classWeights.isEmpty() && (options.task == Task.REGRESSION || options.label.isEmpty())) {
             throw invalid("Option 'class_weights' needs a classification with a label");
+        }
+        if (options.drawsByClass() && (options.task == Task.REGRESSION || options.label.isEmpty())) {
+            throw invalid("Option 'class_chances' needs a classification with a label");
         }
         if (options.sampleWeight.isPresent() && options.label.isEmpty()) {
             throw invalid("Option 'sample_weight' needs a label");
@@ -251,6 +260,7 @@ public record ModelOptions(
         if (!classWeights.isEmpty()) {
             values.put("class_weights", classWeights);
         }
+        drawing.ifPresent(byClass -> values.put(ClassDrawing.NAME, byClass.value()));
         sampleWeight.ifPresent(column -> values.put("sample_weight", column));
         values.put("standardize", standardize);
         if (task == Task.REGRESSION) {
@@ -276,7 +286,41 @@ public record ModelOptions(
             values.remove("block_layers");
         }
         values.putAll(changes);
-        return from(values, network.isEmpty());
+        return from(values, network.isEmpty())
+                .startingAt(drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN));
+    }
+
+    ModelOptions startingAt(ClassShares shares) {
+        return new ModelOptions(
+                label,
+                id,
+                task,
+                network,
+                optimization,
+                learningRate,
+                batchSize,
+                seed,
+                classWeights,
+                standardize,
+                standardizeLabel,
+                boundedDates,
+                inputs,
+                validation,
+                keepVersions,
+                publishing,
+                geometry,
+                precision,
+                sampleWeight,
+                ownQuantile,
+                drawing.map(byClass -> new ClassDrawing(byClass.chances(), shares)));
+    }
+
+    public ClassChances classChances() {
+        return drawing.map(ClassDrawing::chances).orElse(ClassChances.EQUAL);
+    }
+
+    boolean drawsByClass() {
+        return drawing.filter(ClassDrawing::isUnequal).isPresent();
     }
 
     public ModelOptions altered(Map<String, Object> changes) {
@@ -332,7 +376,8 @@ public record ModelOptions(
                 geometry,
                 precision,
                 sampleWeight,
-                quantile());
+                quantile(),
+                drawing.map(byClass -> new ClassDrawing(byClass.chances(), ClassShares.UNKNOWN)));
     }
 
     /** What a regression estimates, or 0 for the mean. */
@@ -372,16 +417,18 @@ public record ModelOptions(
 
     /** The recursive program that the standard network stands for. */
     Optional<String> expansion() {
-        return network.map(shape -> StandardNetwork.forwardPass(new StandardNetwork.Options(
-                task,
-                shape.hidden,
-                shape.activation,
-                shape.dropout,
-                weighsRows(),
-                shape.design,
-                optimization.orElseThrow(),
-                new StandardNetwork.Embedding(
-                        inputs.sparseInputs(), inputs.embeddingSize().orElse(0)),
-                inputs.series().size())));
+        return network.map(shape -> StandardNetwork.forwardPass(
+                new StandardNetwork.Options(
+                        task,
+                        shape.hidden,
+                        shape.activation,
+                        shape.dropout,
+                        weighsRows(),
+                        shape.design,
+                        optimization.orElseThrow(),
+                        new StandardNetwork.Embedding(
+                                inputs.sparseInputs(), inputs.embeddingSize().orElse(0)),
+                        inputs.series().size()),
+                drawing.filter(ClassDrawing::isUnequal).map(ClassDrawing::shares)));
     }
 }

@@ -53,8 +53,19 @@ public final class KeptLabel {
         List<Double> weights = positions(classes, now.values()).stream()
                 .map(at -> at == Carryover.NEW ? 1.0 : now.weights().get(at))
                 .toList();
+        List<PredictionTarget.ClassSize> sizes = positions(classes, now.values()).stream()
+                .filter(_ -> !now.fitted().isEmpty())
+                .map(at -> at == Carryover.NEW
+                        ? new PredictionTarget.ClassSize(0, 1)
+                        : now.fitted().get(at))
+                .toList();
         return new PredictionTarget.Classes(
-                now.column(), typeFor(classes, was, now), classes, weights, placed.subList(width, placed.size()));
+                now.column(),
+                typeFor(classes, was, now),
+                classes,
+                weights,
+                placed.subList(width, placed.size()),
+                sizes);
     }
 
     private static void requireWithinLimits(List<String> classes) {
@@ -78,8 +89,8 @@ public final class KeptLabel {
                     "That version has its classes in other positions than the model's clients expect; CLONE it, and PROMOTE the clone, which puts them there");
         }
         List<String> reserved = now.placed().subList(shared, now.placed().size());
-        return restored.predicting(Optional.of(
-                new PredictionTarget.Classes(then.column(), then.type(), then.values(), then.weights(), reserved)));
+        return restored.predicting(Optional.of(new PredictionTarget.Classes(
+                then.column(), then.type(), then.values(), then.weights(), reserved, then.fitted())));
     }
 
     /** Another model's encoding, with the classes of the given one in their places. */

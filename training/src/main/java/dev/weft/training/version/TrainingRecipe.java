@@ -7,6 +7,7 @@ import dev.weft.store.Store;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelOptions;
+import dev.weft.training.source.DrawnRows;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.HeldOutSample;
@@ -22,18 +23,30 @@ import java.util.stream.Stream;
  * @param after the version that the job started from, or -1
  * @param model as it was defined then, which is the definition of all versions that the recipe made
  * @param lastIteration of the job, once only earlier versions of it are kept
+ * @param drawn by the version that the job started from
  */
 public record TrainingRecipe(
         long after,
         Model model,
         FrozenQuery source,
-        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lastIteration) {
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lastIteration,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<DrawnRows> drawn) {
     public TrainingRecipe(long after, Model model, FrozenQuery source) {
-        this(after, model, source, Optional.empty());
+        this(after, model, source, Optional.empty(), Optional.empty());
+    }
+
+    /** That of a job which goes on from a model's latest version, if it has one. */
+    public static TrainingRecipe goingOnFrom(Optional<Version> latest, Model model, FrozenQuery source) {
+        return new TrainingRecipe(
+                latest.map(Version::number).orElse(-1L),
+                model,
+                source,
+                Optional.empty(),
+                latest.flatMap(Version::drawn));
     }
 
     TrainingRecipe endingWith(long iteration) {
-        return new TrainingRecipe(after, model, source, Optional.of(iteration));
+        return new TrainingRecipe(after, model, source, Optional.of(iteration), drawn);
     }
 
     public FeedSpec feedSpec(Store store) {
@@ -49,7 +62,7 @@ public record TrainingRecipe(
                         .map(checks -> HeldOutSample.of(
                                 model.definition().heldOutSource(), encoding, checks.rowsToDraw(options.batchSize()))),
                 options.weighsRows() && model.program().reads(BatchPart.RELATIVE_WEIGHTS),
-                Thinning.NONE);
+                new Thinning(options.classChances(), Math.max(0, after) * options.batchSize(), drawn));
     }
 
     /** What a record of the recipe must keep alive. */
@@ -61,7 +74,7 @@ public record TrainingRecipe(
     }
 
     public TrainingRecipe withModel(Model other) {
-        return new TrainingRecipe(after, other, source);
+        return new TrainingRecipe(after, other, source, Optional.empty(), drawn);
     }
 
     /** The same recipe, for a restored or cloned version whose content this recipe made. */
@@ -75,6 +88,7 @@ public record TrainingRecipe(
                 && model.definition().program().equals(other.model.definition().program())
                 && model.options().learningRate() == other.model.options().learningRate()
                 && model.options().optimization().equals(other.model.options().optimization())
+                && model.options().classChances().equals(other.model.options().classChances())
                 && model.options().precision() == other.model.options().precision()
                 && model.options().validation().equals(other.model.options().validation());
     }

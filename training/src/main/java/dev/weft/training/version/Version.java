@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoredFile;
+import dev.weft.training.source.DrawnRows;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * @param origin present if no iteration made it, because it was restored, cloned, reshaped or taken from a trial
  * @param endsJob whether a job ended with it. A restore, a clone and an import each count as a job
  * @param unchecked the versions up to this one whose checks its job had no time for, and on which early stopping depends
+ * @param drawn present if it was trained with unequal chances for its classes
  */
 public record Version(
         long number,
@@ -42,7 +44,8 @@ public record Version(
         Optional<Origin> origin,
         boolean endsJob,
         Standing standing,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> unchecked) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> unchecked,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<DrawnRows> drawn) {
     /** Stands in for the job of a version that a statement has imported, restored or cloned. */
     public static final long NO_JOB = 0;
 
@@ -110,7 +113,8 @@ public record Version(
                 Optional.empty(),
                 false,
                 Standing.NONE,
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 
     /** The record of a version whose parts and manifest are synced, as of now. */
@@ -185,6 +189,10 @@ public record Version(
             copy.trend = newTrend;
             copy.heldOut = newHeldOut;
         });
+    }
+
+    public Version having(Optional<DrawnRows> rows) {
+        return changed(copy -> copy.drawn = rows);
     }
 
     public Version owing(List<Long> checks) {
@@ -267,7 +275,8 @@ public record Version(
                 copy.origin,
                 copy.endsJob,
                 copy.standing,
-                copy.unchecked);
+                copy.unchecked,
+                copy.drawn);
     }
 
     /** The fields in which a copy of this record may differ.  */
@@ -286,5 +295,6 @@ public record Version(
         boolean endsJob = endsJob();
         Standing standing = standing();
         List<Long> unchecked = unchecked();
+        Optional<DrawnRows> drawn = drawn();
     }
 }

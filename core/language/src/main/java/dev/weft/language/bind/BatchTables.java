@@ -12,6 +12,7 @@ import dev.weft.language.template.Template;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,8 +21,8 @@ import java.util.Set;
 final class BatchTables {
     private static final TextPosition NOWHERE = new TextPosition(1, 1);
 
-    /** A program may have a table or a group of inputs of this name, which then hides the batch's. */
-    private static final String RELATIVE_WEIGHTS = "relative_weights";
+    /** A program may have a table or a group of inputs of one of these names, which then hides the batch's. */
+    private static final List<BatchPart> HIDEABLE = List.of(BatchPart.RELATIVE_WEIGHTS, BatchPart.LOG_CHANCES);
 
     private BatchTables() {}
 
@@ -31,9 +32,10 @@ final class BatchTables {
      */
     static Map<String, Integer> arities(Signature signature, Set<String> defined) {
         Map<String, Integer> arities = new HashMap<>(Map.of("features", 1, "labels", 1, "class_weights", 1));
-        if (!defined.contains(RELATIVE_WEIGHTS)) {
-            arities.put(RELATIVE_WEIGHTS, 1);
-        }
+        HIDEABLE.stream()
+                .map(BatchTables::nameOf)
+                .filter(name -> !defined.contains(name))
+                .forEach(name -> arities.put(name, 1));
         templates(signature, defined)
                 .forEach(template ->
                         arities.put(template.family(), 1 + template.patterns().size()));
@@ -64,12 +66,21 @@ final class BatchTables {
             templates.add(template("keys", List.of(new Template.Pattern(index, Optional.of(index))), source));
             keys.get(input).name().ifPresent(name -> templates.add(template(name, List.of(), source)));
         }
-        if (signature.labelWidth() > 0
-                && !defined.contains(RELATIVE_WEIGHTS)
-                && templates.stream().noneMatch(template -> template.family().equals(RELATIVE_WEIGHTS))) {
-            templates.add(template(RELATIVE_WEIGHTS, List.of(), new FromItem.Batch(BatchPart.RELATIVE_WEIGHTS, 0, 1)));
+        for (BatchPart part : HIDEABLE) {
+            String name = nameOf(part);
+            if (signature.labelWidth() > 0
+                    && !defined.contains(name)
+                    && templates.stream()
+                            .noneMatch(template -> template.family().equals(name))) {
+                int width = part == BatchPart.LOG_CHANCES ? signature.labelWidth() : 1;
+                templates.add(template(name, List.of(), new FromItem.Batch(part, 0, width)));
+            }
         }
         return templates;
+    }
+
+    private static String nameOf(BatchPart part) {
+        return part.name().toLowerCase(Locale.ROOT);
     }
 
     private static Template template(String family, List<Template.Pattern> patterns, FromItem.Batch source) {

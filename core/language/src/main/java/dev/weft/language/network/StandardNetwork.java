@@ -129,11 +129,13 @@ public final class StandardNetwork {
 
     private final Options options;
     private final NetworkDesign design;
+    private final Optional<ClassShares> byClass;
     private final int layers;
     private final List<String> definitions = new ArrayList<>();
     private final List<String> trained = new ArrayList<>(List.of(WEIGHTS, BIASES));
 
-    private StandardNetwork(Options options) {
+    private StandardNetwork(Options options, Optional<ClassShares> byClass) {
+        this.byClass = byClass;
         this.options = options;
         this.design = options.design();
         this.layers = options.hidden().size() + 1;
@@ -141,7 +143,12 @@ public final class StandardNetwork {
 
     /** The text that follows {@code USING RECURSIVE}. The optimizer's options are not in it. */
     public static String forwardPass(Options options) {
-        return new StandardNetwork(options).write();
+        return forwardPass(options, Optional.empty());
+    }
+
+    /** @param byClass is present if the classes may be drawn with unequal chances */
+    public static String forwardPass(Options options, Optional<ClassShares> byClass) {
+        return new StandardNetwork(options, byClass).write();
     }
 
     /** The forward pass with the optimizer written out, so that it needs no options beside it. */
@@ -177,7 +184,8 @@ public final class StandardNetwork {
             case REGRESSION -> regression();
         };
         return String.join(",\n", definitions).indent(4).replaceAll("(?m)^ +$", "") + "MINIMIZE cost[i] OVER "
-                + String.join(", ", trained) + " PREDICT " + prediction;
+                + String.join(", ", trained) + (byClass.isPresent() ? " LOSS natural_cost[i]" : "") + " PREDICT "
+                + prediction;
     }
 
     private void initialState() {
@@ -197,9 +205,15 @@ public final class StandardNetwork {
                     "biases[0][1] AS (\n    SELECT r, c, m FROM TABLE(random_blocks(1, %s, stream => %d, scale => %s)))",
                     hidden.getFirst(), layers + 1, FIRST_BIAS_SCALE);
         }
-        define(
-                "biases[0][l:%d...$L] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(1, %s)))",
-                drawsBiases ? 2 : 1, outputs);
+        Optional<ClassShares> shares = byClass.filter(known -> !known.equals(ClassShares.UNKNOWN));
+        int firstZero = drawsBiases ? 2 : 1;
+        int lastZero = shares.isPresent() ? layers - 1 : layers;
+        if (firstZero <= lastZero) {
+            define(
+                    "biases[0][l:%d...%d] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(1, %s)))",
+                    firstZero, lastZero, outputs);
+        }
+        shares.ifPresent(known -> define("biases[0][$L] AS (%s)", known.text()));
         if (design.normalization() != NetworkDesign.Normalization.NONE && layers > 1) {
             normalizationState(GAINS, 1);
             if (design.normalization() == NetworkDesign.Normalization.LAYER) {
@@ -350,7 +364,14 @@ public final class StandardNetwork {
 
     private String crossEntropy() {
         define("\n-- Softmax and mean cross-entropy\nprobabilities[i:1...] AS (softmax(z[i][$L]))");
-        cost("cross_entropy(z[i][$L], labels[i])");
+        if (byClass.isEmpty()) {
+            cost("cost", "cross_entropy(z[i][$L], labels[i])");
+        } else {
+            cost(
+                    "-- The chances change the odds in a batch, so that z learns those in the source\ncost",
+                    "cross_entropy(z[i][$L] + log_chances[i], labels[i])");
+            cost("natural_cost", "cross_entropy(z[i][$L], labels[i]) * row_sums(labels[i] * exp(-log_chances[i]))");
+        }
         return "probabilities[i]";
     }
 
@@ -360,6 +381,7 @@ public final class StandardNetwork {
                 -- %s
                 miss[i:1...] AS (SELECT r, c, z.m - y.m AS m FROM z[i][$L] z JOIN labels[i] y USING (r, c))""", design.quantile() > 0 ? "The quantile loss" : "Mean squared error");
         cost(
+                "cost",
                 design.quantile() > 0
                         ? "maximum(-%1$s * miss[i], (1 - %1$s) * miss[i])".formatted(design.quantile())
                         : "miss[i] * miss[i]");
@@ -367,8 +389,8 @@ public final class StandardNetwork {
     }
 
     /** Defines the loss. Divided by the batch's own weights, a heavy row could never count for more than one batch. */
-    private void cost(String losses) {
-        define("cost[i:1...] AS (mean(%s%s))", losses, options.weighted() ? " * relative_weights[i]" : "");
+    private void cost(String name, String losses) {
+        define("%s[i:1...] AS (mean(%s%s))", name, losses, options.weighted() ? " * relative_weights[i]" : "");
     }
 
     /** Defines a table for each layer that has a body. Neighbouring layers with the same body share one definition. */

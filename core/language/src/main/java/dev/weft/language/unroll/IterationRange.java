@@ -143,7 +143,7 @@ final class IterationRange {
             case String family
             when !templateIndex.has(family) ->
                 "this model has no " + (family.equals("features") ? "features" : "label, so it cannot read " + family);
-            case "features", "labels", "class_weights", "relative_weights" ->
+            case "features", "labels", "class_weights", "relative_weights", "log_chances" ->
                 "there is no " + TemplateInstance.name(member, iteration) + ": batches count from 1";
             default -> "no definition covers " + TemplateInstance.name(member, iteration) + "; is a base case missing?";
         };

@@ -45,6 +45,7 @@ final class Run {
                             case FEATURES -> batch.features();
                             case LABELS -> batch.labels();
                             case WEIGHTS -> batch.weights();
+                            case LOG_CHANCES -> new double[batch.labels().length][batch.labels()[0].length];
                             case RELATIVE_WEIGHTS -> relative(batch.weights());
                         }));
         slots = outcome.state();

@@ -217,7 +217,10 @@ public final class EncodingFitter {
         options.classWeights().forEach((name, weight) -> weights.set(classNamed(name, classes, order, label), weight));
         int exponent = SampleWeights.exponentFor(Collections.max(weights));
         weights.replaceAll(weight -> Math.scalb(weight, -exponent));
-        return new PredictionTarget.Classes(label.name(), label.type(), classes, weights);
+        List<PredictionTarget.ClassSize> sizes = classes.stream()
+                .map(name -> profile.sizeOfClass(name, counts.getOrDefault(name, 0L)))
+                .toList();
+        return new PredictionTarget.Classes(label.name(), label.type(), classes, weights, List.of(), sizes);
     }
 
     private static int classNamed(String name, List<String> classes, Comparator<String> order, SourceColumn label) {

@@ -7,11 +7,13 @@ import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.EncodingMemory;
 import dev.weft.training.encoding.KeyEncoder;
 import dev.weft.training.encoding.KeyType;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SeriesCells;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.exact.ExactSum;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 public final class SourceProfile {
     public static final int CLASSES_MAX = 1 << 16;
     public static final int CLASS_CHARACTERS_MAX = 4_000_000;
+    private static final int WEIGHED_CLASSES_MAX = 1024;
     private static final int TALLIED_VALUES_MAX = 8192;
 
     /** The columns of text share this equally. Each thread of a survey keeps a profile, outside the engine's accounts. */
@@ -76,6 +79,10 @@ public final class SourceProfile {
 
     @JsonProperty
     private double largestWeight;
+
+    /** The sum of each class's sample weights. It stops growing once there are too many, and is then of no use. */
+    @JsonProperty
+    private Map<String, ExactSum> classWeights = new HashMap<>();
 
     @JsonCreator
     private SourceProfile(
@@ -157,9 +164,25 @@ public final class SourceProfile {
                 weights[row] =
                         SampleWeights.of(roles.columns().get(roles.weight()).name(), page.column(roles.weight()), row);
                 largestWeight = Math.max(largestWeight, weights[row]);
+                if (roles.hasLabel() && !roles.regression()) {
+                    weightOfClass(page.column(roles.label()).text(row)).add(weights[row]);
+                }
             }
         }
         return weights;
+    }
+
+    private ExactSum weightOfClass(String name) {
+        return classWeights.size() > WEIGHED_CLASSES_MAX
+                ? new ExactSum()
+                : classWeights.computeIfAbsent(name, _ -> new ExactSum());
+    }
+
+    PredictionTarget.ClassSize sizeOfClass(String name, long rowsOfClass) {
+        ExactSum sum = classWeights.size() > WEIGHED_CLASSES_MAX ? null : classWeights.get(name);
+        return new PredictionTarget.ClassSize(
+                rowsOfClass,
+                sum == null ? 1 : Math.scalb(sum.dividedBy(rowsOfClass), -SampleWeights.exponentFor(largestWeight)));
     }
 
     private void add(RowPage page, int[] labelled, double[] weights) {
@@ -207,6 +230,7 @@ public final class SourceProfile {
         skippedRows += other.skippedRows;
         weightlessRows += other.weightlessRows;
         largestWeight = Math.max(largestWeight, other.largestWeight);
+        other.classWeights.forEach((name, sum) -> weightOfClass(name).add(sum));
         for (int cross = 0; cross < crosses.size(); cross++) {
             crosses.get(cross).add(other.crosses.get(cross));
         }

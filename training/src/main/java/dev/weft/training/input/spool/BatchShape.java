@@ -73,6 +73,7 @@ record BatchShape(
     RowFiller filler(BatchPart part, Span cols, long seed, Matrix into) {
         return switch (part) {
             case FEATURES -> featureFiller(cols, seed, into);
+            case LOG_CHANCES -> chanceFiller(cols, into);
             case LABELS -> labelFiller(cols, into);
             case WEIGHTS -> (row, example, _) -> into.set(row, 0, readWeight(example));
             case RELATIVE_WEIGHTS ->
@@ -93,6 +94,29 @@ record BatchShape(
                     ValueLayout.JAVA_FLOAT_UNALIGNED,
                     into.byteOffset(row, 0),
                     cols.length());
+        };
+    }
+
+    private RowFiller chanceFiller(Span cols, Matrix into) {
+        into.clear();
+        float[] ofClasses = new float[cols.length()];
+        blend.thinned().ifPresent(thinned -> {
+            for (int col = 0; col < ofClasses.length; col++) {
+                ofClasses[col] = thinned.logChances()
+                        .get(blend.strata().of(cols.from() + col))
+                        .floatValue();
+            }
+        });
+        return (row, _, position) -> {
+            if (blend.thinnedAt(position).isPresent()) {
+                MemorySegment.copy(
+                        ofClasses,
+                        0,
+                        into.data(),
+                        ValueLayout.JAVA_FLOAT_UNALIGNED,
+                        into.byteOffset(row, 0),
+                        ofClasses.length);
+            }
         };
     }
 

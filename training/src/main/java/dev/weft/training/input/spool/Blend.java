@@ -18,12 +18,11 @@ import java.util.stream.LongStream;
 /**
  * How a job draws the classes of a source with certain figures.
  *
- * @param names of the classes that are apart
  * @param examples in a pass of each stratum
  * @param thinned is empty if all rows have the same chance
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-record Blend(Strata strata, List<String> names, long[] examples, Mix mix, Optional<Thinned> thinned) {
+record Blend(Strata strata, long[] examples, Mix mix, Optional<Thinned> thinned) {
     /**
      * What the examples of the thinned part of the order need, so that a model learns the source's own odds.
      *
@@ -42,7 +41,7 @@ record Blend(Strata strata, List<String> names, long[] examples, Mix mix, Option
             return uniform(figures.allExamples());
         }
         var strata = new Strata(List.copyOf(byClass.keySet()));
-        List<String> names = strata.apart().stream().map(classes.values()::get).toList();
+
         double[] chances = DoubleStream.concat(
                         DoubleStream.of(1), byClass.values().stream().mapToDouble(Double::doubleValue))
                 .toArray();
@@ -61,19 +60,18 @@ record Blend(Strata strata, List<String> names, long[] examples, Mix mix, Option
         Optional<long[]> drawn = thinning.drawn()
                 .map(rows -> LongStream.concat(
                                 LongStream.of(rows.ofOthers()),
-                                names.stream()
-                                        .mapToLong(name -> rows.ofClasses().getOrDefault(name, 0L)))
+                                strata.apart().stream()
+                                        .mapToLong(label -> rows.ofClasses().getOrDefault(label, 0L)))
                         .toArray());
         return new Blend(
                 strata,
-                names,
                 examples,
                 Mix.of(examples, chances, thinning.position(), drawn),
                 Optional.of(new Thinned(keptWeight / keptExamples, logChances)));
     }
 
     static Blend uniform(long examples) {
-        return new Blend(Strata.ONE, List.of(), new long[] {examples}, Mix.OF_ONE_STRATUM, Optional.empty());
+        return new Blend(Strata.ONE, new long[] {examples}, Mix.OF_ONE_STRATUM, Optional.empty());
     }
 
     long allExamples() {
@@ -96,8 +94,8 @@ record Blend(Strata strata, List<String> names, long[] examples, Mix mix, Option
             return Optional.empty();
         }
         long[] counts = mix.drawnBefore(position);
-        SortedMap<String, Long> ofClasses = new TreeMap<>();
-        IntStream.range(0, names.size()).forEach(at -> ofClasses.put(names.get(at), counts[1 + at]));
+        SortedMap<Integer, Long> ofClasses = new TreeMap<>();
+        strata.apart().forEach(label -> ofClasses.put(label, counts[strata.of(label)]));
         return Optional.of(new DrawnRows(ofClasses, counts[0]));
     }
 }

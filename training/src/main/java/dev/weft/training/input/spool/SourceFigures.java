@@ -1,6 +1,7 @@
 package dev.weft.training.input.spool;
 
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.exact.ExactSum;
 import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.scan.DrawCounts;
@@ -23,15 +24,27 @@ record SourceFigures(long[] rows, long[] examples, double[] weights, Portions po
 
     /** As they were when the encoding was fitted, as far as that shows. */
     static SourceFigures fitted(FeedSpec spec) {
-        double[] weights = DrawCounts.classWeightsOf(spec.encoding());
+        Encoding encoding = spec.encoding();
+        double[] weights = DrawCounts.classWeightsOf(encoding);
         long[] rows = new long[weights.length];
-        rows[0] = spec.encoding().trainingRows();
+        rows[0] = encoding.trainingRows();
+        if (encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
+                && !classes.fitted().isEmpty()) {
+            // They may be those of a sample.
+            long fitted = classes.fitted().stream()
+                    .mapToLong(PredictionTarget.ClassSize::rows)
+                    .sum();
+            double trained = (double) encoding.trainingRows() / Math.max(1, fitted);
+            Arrays.setAll(
+                    rows, at -> Math.round(trained * classes.fitted().get(at).rows()));
+            Arrays.setAll(weights, at -> weights[at] * classes.fitted().get(at).meanWeight());
+        }
         double[] sums = IntStream.range(0, rows.length)
                 .mapToDouble(at -> weights[at] * rows[at])
                 .toArray();
         double mean =
                 Arrays.stream(sums).sum() / Math.max(1, Arrays.stream(rows).sum());
-        Portions portions = spec.inPortions() ? Portions.forMeanWeight(mean) : Portions.WHOLE_ROWS;
+        Portions portions = spec.inPortions() ? Portions.forMeanWeight(mean > 0 ? mean : 1) : Portions.WHOLE_ROWS;
         long[] examples = IntStream.range(0, rows.length)
                 .mapToLong(at -> rows[at] * portions.of((float) weights[at]))
                 .toArray();

@@ -17,6 +17,7 @@ import dev.weft.training.input.Spool;
 import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.source.Drawings;
+import dev.weft.training.source.DrawnRows;
 import dev.weft.training.source.FeedSpec;
 import io.airlift.log.Logger;
 import java.util.ArrayList;
@@ -211,6 +212,11 @@ final class SpooledFeed implements Feed {
     @Override
     public Optional<RowCounts> counts() {
         return sampler.counts();
+    }
+
+    @Override
+    public Optional<DrawnRows> drawnBefore(long position) {
+        return sampler.blend().flatMap(blend -> blend.drawnBefore(position));
     }
 
     @Override

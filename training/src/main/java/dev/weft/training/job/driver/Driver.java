@@ -289,6 +289,7 @@ final class Driver implements AutoCloseable {
                 .commit(
                         commit,
                         jobFeeds.countsOf(current.resumePoint().recipe()),
+                        jobFeeds.drawnUpTo(current.resumePoint().recipe(), commit.version()),
                         current.leases().of(commit.version()),
                         check -> skippingChecks
                                 ? Optional.empty()

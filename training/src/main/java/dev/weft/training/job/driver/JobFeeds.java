@@ -5,6 +5,7 @@ import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.input.Feed;
 import dev.weft.training.input.SamplingTally;
 import dev.weft.training.input.Spool;
+import dev.weft.training.source.DrawnRows;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.TrainingRecipe;
 import java.util.HashMap;
@@ -43,6 +44,14 @@ final class JobFeeds implements AutoCloseable {
 
     synchronized Optional<RowCounts> countsOf(TrainingRecipe recipe) {
         return Optional.ofNullable(byStart.get(recipe.after())).flatMap(Feed::counts);
+    }
+
+    /** What a version that the recipe has made was trained on, if its classes are drawn with unequal chances. */
+    synchronized Optional<DrawnRows> drawnUpTo(TrainingRecipe recipe, long version) {
+        return Optional.ofNullable(byStart.get(recipe.after()))
+                .filter(_ -> version > 0)
+                .flatMap(feed ->
+                        feed.drawnBefore(version * recipe.model().options().batchSize()));
     }
 
     synchronized SamplingTally tally() {

@@ -19,6 +19,7 @@ import dev.weft.training.job.records.Jobs;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.scoring.Validator;
+import dev.weft.training.source.DrawnRows;
 import dev.weft.training.version.CoverageCheck;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.IterationLoss;
@@ -89,7 +90,8 @@ final class VersionCommitter {
     }
 
     /** Commits a version. If this throws, the version may or may not be committed, and the attempt must end. */
-    void commit(Commit commit, Optional<RowCounts> counts, Lease lease, CheckRunner runner) {
+    void commit(
+            Commit commit, Optional<RowCounts> counts, Optional<DrawnRows> drawnRows, Lease lease, CheckRunner runner) {
         if (resumePoint
                 .restoring()
                 .filter(lost -> lost.number() != commit.version())
@@ -133,7 +135,8 @@ final class VersionCommitter {
             // The record is dated after the wait for the majority.
             Version version = record(commit, manifest)
                     .measured(smoothedLoss, trend, heldOut)
-                    .owing(unchecked);
+                    .owing(unchecked)
+                    .having(drawnRows);
             if (cluster.catalog()
                     .commit(transactionFor(snapshot, commit, version, counts, lease))
                     .committed()) {

@@ -88,7 +88,7 @@ public final class Jobs {
                 terms,
                 0,
                 false,
-                Optional.of(new TrainingRecipe(start, model, source)),
+                Optional.of(TrainingRecipe.goingOnFrom(Versions.latest(snapshot, model), model, source)),
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),

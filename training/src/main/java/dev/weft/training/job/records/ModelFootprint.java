@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** What a model takes of the catalog. A job's commits are never refused, so the room for them is counted from its start. */
 public final class ModelFootprint {
     /** More than the record of one version takes, with its key. */
-    static final int VERSION_BYTES = 800;
+    static final int VERSION_BYTES = 832;
 
     /** Most trials have only a first round, with a job, a best version and a last one. */
     private static final int RECORDS_OF_A_TRIAL = 3;

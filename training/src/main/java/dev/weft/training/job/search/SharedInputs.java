@@ -17,6 +17,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.scoring.ScoringNodes;
 import dev.weft.training.scoring.Validator;
+import dev.weft.training.source.DrawnRows;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -107,6 +108,11 @@ final class SharedInputs implements AutoCloseable {
             @Override
             public Optional<RowCounts> counts() {
                 return opened().flatMap(Feed::counts);
+            }
+
+            @Override
+            public Optional<DrawnRows> drawnBefore(long position) {
+                return opened().flatMap(feed -> feed.drawnBefore(position));
             }
 
             @Override

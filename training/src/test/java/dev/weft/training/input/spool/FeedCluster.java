@@ -19,6 +19,7 @@ import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.Thinning;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,12 +58,34 @@ final class FeedCluster implements AutoCloseable {
     FeedSpec fit(Optional<String> id, Optional<String> weight, int batchSize) {
         FrozenQuery source = table.freeze(new SourceQuery("", "", "", ""), null);
         var options = new EncodingOptions(
-                Optional.empty(), id, false, false, false, false, Map.of(), InputOptions.NONE, false, weight, 0);
+                table.label.map(_ -> "y"),
+                id,
+                false,
+                false,
+                false,
+                false,
+                Map.of(),
+                InputOptions.NONE,
+                false,
+                weight,
+                0);
         Encoding encoding = feeds.getFirst()
                 .fit(source, Optional.empty(), options, Optional.empty())
                 .encoding();
         table.scans = 0;
         return new FeedSpec(source, encoding, 7, batchSize);
+    }
+
+    static FeedSpec thinning(FeedSpec spec, Thinning thinning) {
+        return new FeedSpec(
+                spec.source(),
+                spec.encoding(),
+                spec.seed(),
+                spec.batchSize(),
+                spec.marked(),
+                spec.heldOut(),
+                spec.inPortions(),
+                thinning);
     }
 
     /** Reads batches as one job would, which asks for so many iterations at a time. */

@@ -20,6 +20,7 @@ import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.job.control.ActivityWatch;
 import dev.weft.training.job.control.JobStatus;
+import dev.weft.training.source.ClassChances;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.HeldOutSample;
@@ -136,11 +137,21 @@ final class KeptScansTest implements Drawings {
     }
 
     @Test
-    void oneScanGivesTheBatchesTheCountsAndTheHeldOutRows() {
+    void oneScanGivesTheBatchesOfEachClassTheCountsAndTheHeldOutRows() {
         start(row -> row);
+        table.label = Optional.of(value -> value % 4 == 0 ? 1 : 0);
+        spec = cluster.fit(Optional.empty(), BATCH);
         Encoding split = spec.encoding().holdingOut(Optional.of(new Holdout(0.2, 7)));
         var sample = Optional.of(new HeldOutSample(spec.source().query(), 500));
-        spec = new FeedSpec(spec.source(), split, 7, BATCH, Optional.empty(), sample, false, Thinning.NONE);
+        spec = new FeedSpec(
+                spec.source(),
+                split,
+                7,
+                BATCH,
+                Optional.empty(),
+                sample,
+                false,
+                new Thinning(ClassChances.AUTO, 0, Optional.empty()));
         int[] quiet = cluster.read(spec, 300, 1, 1);
         List<Double> alone = heldOut(split, gateway().scans());
         failEveryThirdQuery();

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A source of one column of small integers. Every scan deals its pages to the nodes in a new random way. */
 final class NumberTable implements SourceEngine {
@@ -37,6 +38,9 @@ final class NumberTable implements SourceEngine {
     long rowsRead;
     /** How many columns hold the same numbers. */
     int width = 1;
+
+    /** Gives the class of a value, in a last column. */
+    Optional<IntUnaryOperator> label = Optional.empty();
 
     IntUnaryOperator hashOfValue = IntUnaryOperator.identity();
 
@@ -78,7 +82,9 @@ final class NumberTable implements SourceEngine {
             int size = Math.min(PAGE_ROWS, rows - starts.get(page));
             ScanLane lane = scanners.get(node).open(scan, columns);
             int start = starts.get(page);
-            lane.add(new RowPage(size, Collections.nCopies(width, new Numbers(start, values, hashOfValue))));
+            List<Cells> cells = new ArrayList<>(Collections.nCopies(width, new Numbers(start, values, hashOfValue)));
+            label.ifPresent(classes -> cells.add(new Numbers(start, values.andThen(classes), hashOfValue)));
+            lane.add(new RowPage(size, cells));
             lane.finish();
             rowsRead += size;
             counts.merge(node, (long) size, Long::sum);
@@ -94,9 +100,10 @@ final class NumberTable implements SourceEngine {
 
     @Override
     public List<SourceColumn> columns(FrozenQuery source) {
-        return IntStream.range(0, width)
-                .mapToObj(column ->
-                        new SourceColumn(column == 0 ? "x" : "x" + column, "integer", SourceColumn.Kind.NUMBER))
+        return Stream.concat(
+                        IntStream.range(0, width).mapToObj(column -> column == 0 ? "x" : "x" + column),
+                        label.stream().map(_ -> "y"))
+                .map(name -> new SourceColumn(name, "integer", SourceColumn.Kind.NUMBER))
                 .toList();
     }
 

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.cluster.base.Json;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
+import dev.weft.training.source.DrawnRows;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Standing;
 import dev.weft.training.version.Version;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 final class ModelFootprintTest {
@@ -41,7 +44,8 @@ final class ModelFootprintTest {
                         false,
                         Optional.of(Long.MIN_VALUE),
                         true),
-                List.of());
+                List.of(),
+                Optional.of(new DrawnRows(new TreeMap<>(Map.of(0, 1L << 36)), 1L << 36)));
         String json = Json.write(checkpoint);
 
         assertThat(Json.read(json, Version.class)).isEqualTo(checkpoint);

@@ -30,6 +30,7 @@ import io.trino.spi.connector.TableNotFoundException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -115,7 +116,11 @@ record WriteOff(Catalog catalog, Store store, Fan fan, Access access, List<Strin
                     .toList();
             if (!whole.equals(recipe.source().files())) {
                 var released = new TrainingRecipe(
-                        recipe.after(), recipe.model(), recipe.source().keepingOnly(whole));
+                        recipe.after(),
+                        recipe.model(),
+                        recipe.source().keepingOnly(whole),
+                        Optional.empty(),
+                        recipe.drawn());
                 change.requireUnchanged(key).put(key, released, released.files());
             }
         });

@@ -134,10 +134,11 @@ final class DefiningStatements {
                     create.model(),
                     UUID.randomUUID().toString(),
                     Instant.now(),
-                    withAffordableChecks(sized.fittedTo(encoding), create, encoding),
+                    withAffordableChecks(sized.fittedTo(encoding).drawingFrom(encoding), create, encoding),
                     definition.markedSource().isPresent() ? inputs.beside(fitted.leftOut()) : inputs);
             Model model = limits.plan(context.session().getUser(), () -> {
                 check(written, create.program());
+                written.requireChancesToFit(store);
                 return create.options().containsKey("precision") ? written : written.withDefaultPrecision();
             });
             Snapshot decidedAt = catalog.update(snapshot -> isWanted(
@@ -204,6 +205,7 @@ final class DefiningStatements {
                 base.definition().ownedBy(ownerOf(clone.model(), context)).altered(clone.options());
         Model model = new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, base.inputs());
         limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
+        model.requireChancesToFit(store);
         boolean closed = Models.find(before, clone.model())
                 .filter(replaced -> Rights.of(before, Models.key(replaced.name()))
                         .isOwnedBy(definition.source().user()))
@@ -338,6 +340,7 @@ final class DefiningStatements {
         ModelRef checked = ModelGuard.checked(alter.model(), context);
         Model seen = checked.get(context.scope().snapshot());
         Model wanted = limits.plan(context.session().getUser(), () -> altered(seen, alter.options()));
+        wanted.requireChancesToFit(store);
         if (!hiddenOf(wanted).equals(hiddenOf(seen))
                 && Versions.latest(context.scope().snapshot(), seen).isPresent()) {
             planner.checkTrainable(wanted, 0);

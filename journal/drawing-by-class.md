@@ -1,0 +1,73 @@
+# Drawing by class
+
+## The problem
+
+With a label of 0.5%, a batch of 4,096 has twenty rows of the class that the model is there to find, and a batch of 256 has one. Trials in PyTorch had shown what to do about it:
+thin the commonest class to half of the batch, add the logarithm of each class's chance to its logit in training, and stop when the rare rows have come twice, since they are then learned by heart.
+
+The choice of rows had to stay a function of the definition, the seed, the version and the snapshot. So it cannot depend on how long a job is.
+
+## The order
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Keep a common row if its hash is under the chance | The chance follows from the classes' sizes, which only the scan finds. And equal chances afterwards would need another scan |
+| Give each rare row many copies in one order, as [heavy rows](weights.md#portions) have | Copies are dealt independently. When rare rows have come twice on average, 14% have never come, and 5% five times or more |
+| An order for each class | A label may have thousands, each with a window and a guess of its own |
+| **An order for each thinned class, and one for all others. `Mix` takes from them in turn** | Chosen |
+
+Whose turn it is depends on the position alone, and the chances are worked out after the scan, from exact counts. The guess decides only the windows, and which class is apart. One spool serves the thinned part and the rest.
+
+A version records how many examples each order has given. That is both where the next job goes on, and the count for the cap. So two jobs give the bits of one, and a table that grows is thinned again only until the count reaches twice its rare rows.
+After that the orders are mixed in their natural shares. That is not quite the order of `'equal'`: each batch has its share of rare rows to within one.
+
+## The program
+
+- `log_chances[i]` has a row for each example, so the change to equal chances can fall within a batch.
+- The minimised loss is that of the thinned batches, about 0.5 where the source's is 0.03. Reported, it would have dropped at the change, and could not be compared with a held-out loss or a constant's. So `LOSS` is a second mean, weighted back to the source.
+- A class's share is its share of the weight. By rows, a class that `class_weights` had balanced would have filled half of the batch at 800 times the weight.
+- The shares at which the last biases start are written into the program's text, so its printed form trains to the same bits.
+- Keys are counted in the whole source, and hidden in all classes from the same position on. Counts from a segment, which now has one class, would have given the label away.
+
+Two thresholds keep the old batches where there is little to gain. A class must have two thirds of the weight, below which thinning saves a ninth of the steps at most. And a new model is drawn by class only from 10,000 rows on, for the reason under the small tables below.
+
+## What it gained
+
+All ran on two nodes on a busy AMD Zen 5, with the default network. The synthetic tables have eight numbers and a label of 0.5% whose true probability is known. Their losses are the expected ones on 50,000 new rows.
+
+**Steps,** in batches of 4,096 from 20 million rows, for two seeds. No rare row repeats before step 45, and the chances are equal from about step 95 on. `'equal'` also starts its biases at 0, and we did not measure the two changes apart.
+
+| Label | `'equal'` after 150, 300 and 600 steps | By class, the first measured step that beats those | Its loss after 90 and 300 |
+|---|---|---|---|
+| Noisy | 0.03008, 0.02992, 0.02971 | 20, 30, 30 | 0.02940, 0.02955 |
+| | 0.03009, 0.02992, 0.02980 | 20, 30, 30 | 0.02940, 0.02959 |
+| Nearly certain | 0.01291, 0.01204, 0.01126 | 50, 50, 70 | 0.01096, 0.01122 |
+| | 0.01301, 0.01190, 0.01134 | 50, 50, 70 | 0.01100, 0.01121 |
+
+So it takes a third of the steps at worst, and a twentieth at best. But the loss rises again by 0.5 to 2% once the chances are equal, since the gradients are then noisier at the same rate.
+From step 50 on, predicted over actual positives was 0.97 to 1.04, against 0.90 to 1.09 for `'equal'` from step 150 on. Before that, the nearly certain label swung between 0.55 and 1.66.
+
+**Thirty nights** of 40 batches of 256, on a million rows that gain 30,000 a night.
+
+After the first night the loss was 0.0300 against 0.0487. From the fifth on the two were level, at 0.0308 to 0.0319, so nothing was learned by heart.
+But the model by class predicted 0.77 to 1.01 times the actual positives, where `'equal'` gave 0.86 to 1.17. That is of four seeds, three of which ran for fifteen nights.
+
+**The tables of the benchmarks,** as AUC, for three seeds and a test set of our own. The others have no such class.
+
+| Table | Rows | `'equal'` | By class |
+|---|--:|---|---|
+| flights, two seeds | 2.5 M | 0.736, 0.735 | 0.740, 0.741 |
+| Adult | 26,000 | 0.923, 0.923, 0.922 | 0.924, 0.924, 0.923 |
+| credit_data | 3,600 | 0.858, 0.858, 0.858 | 0.858, 0.857, 0.859 |
+| mlc_churn | 4,000 | 0.895, 0.897, 0.897 | 0.896, 0.895, 0.899 |
+| lending_club | 7,900 | 0.765, 0.764, 0.765 | 0.766, 0.755, 0.752 |
+
+We had expected a small table not to notice, since it is thinned for only a few batches. lending_club lost in two seeds of three, and we did not find out why. So the default begins at 10,000 rows, and the last three keep their bits.
+
+## What is left
+
+- No network of `desk`'s size was tried, and no label with many classes.
+- A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
+- The counts are in a version's record, but no table shows them.

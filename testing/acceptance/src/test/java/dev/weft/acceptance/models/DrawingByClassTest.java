@@ -1,0 +1,129 @@
+package dev.weft.acceptance.models;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Of 200,000 parcels, 1% of one kind and 5% of the other are lost. The 6,000 lost ones fill half of 94 batches twice over. */
+final class DrawingByClassTest {
+    private static Sql sql;
+
+    @BeforeAll
+    static void makeRows() {
+        sql = LocalCluster.shared().connectToNewSchema("by_class");
+        sql.execute("""
+                CREATE TABLE parcels AS SELECT n AS id, n % 2 = 0 AS fragile, 1 + n / 200 % 3 AS w, n / 2 % 100 < IF(n % 2 = 0, 5, 1) AS lost
+                FROM TABLE(sequence(0, 199999)) t(n)""");
+    }
+
+    @AfterAll
+    static void dropAll() {
+        sql.execute("DROP MODEL IF EXISTS thinned");
+        sql.execute("DROP SCHEMA by_class CASCADE");
+        sql.close();
+    }
+
+    private static void create(String options) {
+        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'lost', id = 'id', hidden = ARRAY[8]%s) AS TABLE parcels"
+                .formatted(options));
+    }
+
+    private static long lostIn(int iteration) {
+        return sql.longValue("SELECT count_if(lost) FROM TABLE(training_batch('thinned', %d)) JOIN parcels USING (id)"
+                .formatted(iteration));
+    }
+
+    private static Object fingerprintAt(int version) {
+        return Models.row(sql, "TRAIN MODEL thinned TO VERSION " + version).get("fingerprint");
+    }
+
+    /** With a weight of 4 for their class, the lost parcels have the odds of 20 to 95 among the fragile ones, and fewer make half of the weight. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        ""                                                                | 128 | 0.05 | 0.128
+        , class_chances = MAP(ARRAY[false], ARRAY[0.02]), average_iterations = 0, optimizer = 'adam', learning_rate = 0.01 | 155 | 0.05 | 0.128
+        , sample_weight = 'w', class_weights = MAP(ARRAY[true], ARRAY[4]) | 64 | 0.174 | 0.323""")
+    void aThinnedModelPredictsAndReportsTheSourcesOwnOdds(String options, long lost, double risk, double loss) {
+        create(options);
+        sql.run("TRAIN MODEL thinned FOR 70 ITERATIONS");
+        assertThat(lostIn(70)).isCloseTo(lost, within(1L));
+        assertThat(
+                        sql.doubleValue(
+                                "SELECT avg(probabilities[2]) FROM TABLE(predict('thinned', TABLE(SELECT * FROM parcels WHERE fragile AND id < 600), 70))"))
+                .isCloseTo(risk, within(risk / 4));
+        assertThat(sql.doubleValue("SELECT avg(loss) FROM thinned.history WHERE iteration > 50"))
+                .isCloseTo(loss, within(loss / 10));
+    }
+
+    @Test
+    void theChancesBecomeEqualAtTheSameRowHoweverARunIsCutOrCloned() {
+        create("");
+        Object atOnce = fingerprintAt(110);
+        String printed = (String) sql.value("SHOW CREATE MODEL thinned");
+        assertThat(printed).contains("class_chances = 'auto'");
+
+        sql.run(printed.replaceFirst("CREATE MODEL", "CREATE OR REPLACE MODEL"));
+        fingerprintAt(0);
+        assertThat(sql.doubleValue("SELECT total(exp(block)) FROM thinned.biases WHERE layer = 2"))
+                .as("the first shares")
+                .isCloseTo(1, within(0.01));
+        fingerprintAt(60);
+        sql.run("CREATE OR REPLACE MODEL thinned_before CLONE thinned");
+        sql.run("CREATE OR REPLACE MODEL thinned CLONE thinned_before");
+        sql.run("DROP MODEL thinned_before");
+        assertThat(fingerprintAt(110)).isEqualTo(atOnce);
+        assertThat(List.of(lostIn(93), lostIn(95)))
+                .satisfiesExactly(
+                        before -> assertThat(before).isEqualTo(128),
+                        after -> assertThat(after).isBetween(7L, 8L));
+    }
+
+    @Test
+    void theChancesCanBeAlteredAndOutlastNewClassesAndWiderLayers() {
+        sql.run("""
+                CREATE OR REPLACE MODEL thinned WITH (label = 'kind', id = 'id', hidden = ARRAY[8])
+                AS SELECT id, fragile, IF(lost, 'lost', 'fine') AS kind FROM parcels""");
+        sql.run("ALTER MODEL thinned SET (class_chances = 'equal')");
+        fingerprintAt(2);
+        assertThat(lostIn(2)).isLessThan(25);
+        sql.run("ALTER MODEL thinned SET (class_chances = 'auto', hidden = ARRAY[16])");
+        sql.run(
+                "ALTER MODEL thinned REFIT AS SELECT id, fragile, IF(lost, IF(w = 1, 'stolen', 'lost'), 'fine') AS kind FROM parcels");
+        fingerprintAt(9);
+        assertThat(lostIn(9)).isEqualTo(128);
+    }
+
+    @Test
+    void theBestTrialOfASearchGoesOnAsTheSameModelWould() {
+        create(", holdout = 0.1");
+        sql.run("TRAIN MODEL thinned FOR 30 ITERATIONS SEARCH (batch_size = ARRAY[64, 128])");
+        long version = sql.longValue("SELECT max(version) FROM thinned.versions");
+        sql.run("TRAIN MODEL thinned FOR 1 ITERATION");
+        long batchSize =
+                sql.longValue("SELECT count(*) FROM TABLE(training_batch('thinned', %d))".formatted(version + 1));
+        assertThat(lostIn((int) version + 1)).isEqualTo(batchSize / 2);
+        assertThat(sql.longValue("SELECT count(*) FROM system.trials WHERE model = 'thinned' AND holdout_loss < 0.14"))
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        class_chances = 'half') AS TABLE parcels                       | must be 'auto', 'equal', or a map
+        class_chances = MAP(ARRAY[false], ARRAY[2])) AS TABLE parcels  | chances above 0 and up to 1
+        class_chances = MAP(ARRAY['x'], ARRAY[0.5])) AS TABLE parcels  | 'x', which is no class of 'lost'
+        class_chances = 'auto', task = 'regression') AS TABLE parcels  | needs a classification
+        class_chances = 'auto') AS TABLE parcels USING RECURSIVE b[0] AS (zero_blocks(1, 2)), c[i:1...] AS (mean(pow(b[i-1] - labels[i], 2))) MINIMIZE c[i] OVER b | adds log_chances[i]""")
+    void chancesThatCannotBeKeptAreRefused(String rest, String reason) {
+        assertThatThrownBy(() -> sql.run("CREATE MODEL refused WITH (label = 'lost', " + rest))
+                .hasMessageContaining(reason);
+    }
+}

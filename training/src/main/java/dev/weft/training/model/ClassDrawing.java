@@ -1,0 +1,77 @@
+package dev.weft.training.model;
+
+import dev.weft.language.network.ClassShares;
+import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.source.ClassChances;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * The option {@code class_chances}.
+ *
+ * @param shares as they were when the model was created. A statement does not give them
+ */
+public record ClassDrawing(ClassChances chances, ClassShares shares) {
+    static final String NAME = "class_chances";
+
+    /** Each class that is named has an order and a window of its own. */
+    private static final int NAMED_MAX = 8;
+
+    /** A smaller source has used its rare rows up within a few batches, and one of three lost by it. See journal/drawing-by-class.md. */
+    private static final long ROWS_MIN = 10_000;
+
+    private static final double CHANCE_MIN = 1e-12;
+
+    static Optional<ClassDrawing> from(OptionValues values) {
+        if (!values.has(NAME)) {
+            return Optional.empty();
+        }
+        return Optional.of(new ClassDrawing(
+                values.isText(NAME) ? named(values.text(NAME).orElseThrow()) : given(values), ClassShares.UNKNOWN));
+    }
+
+    private static ClassChances named(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "auto" -> ClassChances.AUTO;
+            case "equal" -> ClassChances.EQUAL;
+            default -> throw refusal();
+        };
+    }
+
+    private static ClassChances given(OptionValues values) {
+        SortedMap<String, Double> chances;
+        try {
+            chances = values.weights(NAME);
+        } catch (ModelException _) {
+            throw refusal();
+        }
+        if (chances.size() > NAMED_MAX
+                || chances.values().stream().anyMatch(chance -> chance > 1 || chance < CHANCE_MIN)) {
+            throw refusal();
+        }
+        return new ClassChances(false, chances);
+    }
+
+    private static ModelException refusal() {
+        return ModelException.invalid(
+                "Option '%s' must be 'auto', 'equal', or a map from at most %d classes to chances above 0 and up to 1, such as MAP(ARRAY[false], ARRAY[0.05])",
+                NAME, NAMED_MAX);
+    }
+
+    /** Whether a new model that names no chances is drawn by class. */
+    static boolean suits(Encoding encoding) {
+        return encoding.rows() >= ROWS_MIN
+                && encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
+                && !ClassChances.AUTO.of(classes, classes.fittedWeights()).isEmpty();
+    }
+
+    boolean isUnequal() {
+        return !chances.equals(ClassChances.EQUAL);
+    }
+
+    Object value() {
+        return chances.automatic() ? "auto" : isUnequal() ? chances.given() : "equal";
+    }
+}
