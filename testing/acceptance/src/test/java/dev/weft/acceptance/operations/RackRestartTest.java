@@ -19,7 +19,8 @@ final class RackRestartTest {
     private static final String HEALTH = "SELECT health FROM system.nodes ORDER BY rack";
 
     @AutoClose
-    private final LocalCluster cluster = LocalCluster.of(1).memory("1G").start();
+    private final LocalCluster cluster =
+            LocalCluster.of(1).memory("1G").threads(1).start();
 
     @AutoClose
     private final PortRange ports = PortRange.claim(2);
@@ -35,17 +36,16 @@ final class RackRestartTest {
     }
 
     @Test
-    void aRackLeavesAsOneUnlessItHasTheLastCopies() throws IOException {
+    void aRackLeavesAsOneUnlessItHasTheLastCopiesOrWitnesses() throws IOException {
         assertThat(cluster.weft("away", "--rack=default").err()).contains("restart its nodes one at a time");
         assertThat(cluster.weft("away", "--rack=east").err()).contains("No node is in the rack 'east'");
         assertThat(cluster.weft("away", "node-0", "--rack=east").exitCode()).isEqualTo(2);
         startWorker(0);
-        startWorker(1);
-        Await.until("all serve", () -> sql.longValue("SELECT count(*) FROM system.nodes WHERE serving") == 3);
+        awaitServing(2);
         sql.execute("CREATE TABLE t AS SELECT 7 n");
 
         sql.run("ANNOUNCE NODE 'node-0' AWAY FOR '1h'");
-        assertThat(sql.rows("ANNOUNCE RACK 'east' AWAY FOR '1h'")).hasSize(2);
+        sql.run("ANNOUNCE RACK 'east' AWAY FOR '1h'");
         Await.until(
                 "the rack waits for the gateway",
                 () -> sql.column("SELECT stop_waits_for FROM system.nodes WHERE rack = 'east'")
@@ -54,11 +54,28 @@ final class RackRestartTest {
         cluster.weft("away", "--rack=east", "--cancel").orThrow();
         assertThat(sql.column(HEALTH)).doesNotContain("away");
 
+        startWorker(1);
+        awaitServing(3);
+        awaitWitnesses(2);
+        assertThat(cluster.weft("away", "--rack=east").err()).contains("has witnesses that the catalog needs");
+        assertThat(sql.column(HEALTH)).doesNotContain("away");
+
+        cluster.addNodes(3);
+        awaitWitnesses(5);
+        assertThat(sql.rows("ANNOUNCE RACK 'east' AWAY FOR '1h'")).hasSize(2);
         assertThat(cluster.weft("away", "--rack=east").orThrow().out())
                 .isEqualTo("The rack east can be stopped now.\n");
         killTheWorkers();
         assertThat(sql.column(HEALTH)).endsWith("away", "away");
         assertThat(sql.value("TABLE t")).isEqualTo(7);
+    }
+
+    private void awaitServing(int count) {
+        Await.until("all serve", () -> sql.longValue("SELECT count_if(serving) FROM system.nodes") == count);
+    }
+
+    private void awaitWitnesses(int count) {
+        Await.until("the witnesses", () -> sql.longValue("SELECT count_if(witness) FROM system.nodes") == count);
     }
 
     private void startWorker(int index) throws IOException {

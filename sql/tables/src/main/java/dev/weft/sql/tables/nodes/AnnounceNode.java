@@ -9,6 +9,7 @@ import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeReport;
+import dev.weft.cluster.raft.Seats;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.access.Access;
 import io.trino.spi.TrinoException;
@@ -38,7 +39,7 @@ record AnnounceNode(
         access.permissions(context.scope()).requireAdministrator("announce that nodes are away");
         Snapshot snapshot = context.scope().snapshot();
         List<Member> named = rack ? NodeNames.inRack(snapshot, name) : List.of(NodeNames.find(snapshot, name));
-        List<String> ids = (rack && length.isPresent() ? leaversAmong(named) : named)
+        List<String> ids = (rack && length.isPresent() ? leaversAmong(named, snapshot) : named)
                 .stream().map(Member::id).toList();
         if (length.isPresent()) {
             Duration time = parse(length.get());
@@ -57,7 +58,7 @@ record AnnounceNode(
      * Leaves out the rack's nodes that are down, whose copies should go on being rebuilt. A rack that could never be stopped
      * is refused, since it would take no work for all that time.
      */
-    private List<Member> leaversAmong(List<Member> members) {
+    private List<Member> leaversAmong(List<Member> members, Snapshot snapshot) {
         long gateways = members.stream().filter(Member::gateway).count();
         if (gateways > 1 && 2 * gateways > membership.gatewaySeats()) {
             throw cannotLeave("most of the gateways");
@@ -66,6 +67,9 @@ record AnnounceNode(
                 .filter(Member::computes)
                 .allMatch(member -> member.rack().equals(name))) {
             throw cannotLeave("all the nodes that store files");
+        }
+        if (!Seats.canDoWithout(snapshot, name)) {
+            throw cannotLeave("witnesses that the catalog needs, with too few workers elsewhere");
         }
         return members.stream()
                 .filter(member -> membership.isAlive(member.id()))
