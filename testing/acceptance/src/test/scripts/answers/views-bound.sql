@@ -11,6 +11,8 @@ CREATE VIEW keyed AS SELECT id, price, maker FROM stock JOIN makers USING (id);
 CREATE VIEW spelled AS SELECT weft.answers_views_bound.stock.id, answers_views_bound.stock.price, stock.extra.w, stock.amount.bigint() AS amount
   FROM weft.answers_views_bound.stock WHERE stock.place.lat > 0;
 CREATE VIEW spelled_star AS SELECT DISTINCT id, maker FROM (SELECT makers.* FROM answers_views_bound.makers) ORDER BY id LIMIT 5;
+CREATE VIEW rolled AS SELECT grouping(stock.id, answers_views_bound.stock.price) AS level, count(*) AS n
+  FROM answers_views_bound.stock GROUP BY ROLLUP (stock.id, price);
 CREATE VIEW listed AS SELECT a, b FROM makers m (a, b, c);
 CREATE VIEW fields AS SELECT 0 AS lat, 0 AS lon UNION ALL SELECT s.place.* FROM stock s;
 CREATE VIEW unnested AS SELECT id, u.a, u.b, n FROM stock CROSS JOIN UNNEST(parts) WITH ORDINALITY u (a, b, n);
@@ -50,6 +52,13 @@ TABLE spelled_star ORDER BY 1;
 > id | maker
 > 1 | ann
 > 2 | bob
+TABLE rolled ORDER BY 1;
+> level | n
+> 0 | 1
+> 0 | 1
+> 1 | 1
+> 1 | 1
+> 3 | 2
 TABLE listed ORDER BY 1;
 > a | b
 > 1 | ann

@@ -129,7 +129,7 @@ CREATE VIEW by_row AS WITH w AS (TABLE sales) SELECT (200, 38) IN (TABLE w) AS f
 CREATE VIEW by_name AS WITH w AS (SELECT * FROM sales) SELECT r.*, net FROM r, w;
 CREATE OR REPLACE TABLE sales AS SELECT tax, net FROM sales;
 > changed: 1
-SELECT * FROM by_branch;
+SELECT * FROM by_branch ORDER BY 1;
 > net | tax
 > 100 | 19
 > 200 | 38

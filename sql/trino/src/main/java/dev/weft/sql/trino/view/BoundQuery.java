@@ -18,6 +18,7 @@ import io.trino.sql.analyzer.Field;
 import io.trino.sql.tree.AliasedRelation;
 import io.trino.sql.tree.Expression;
 import io.trino.sql.tree.FunctionCall;
+import io.trino.sql.tree.GroupingOperation;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QualifiedName;
@@ -61,6 +62,7 @@ final class BoundQuery {
     private final Map<String, String> innerNames = new HashMap<>();
     private final IdentityHashMap<Node, AliasedRelation> aliases = new IdentityHashMap<>();
     private final IdentityHashMap<Field, List<Move>> moves = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, Integer> groupedAt = new IdentityHashMap<>();
     private final List<Edit> edits = new ArrayList<>();
 
     private BoundQuery(String formatted, Analysis analysis) {
@@ -90,6 +92,7 @@ final class BoundQuery {
                         unnamed.add(column.getExpression());
                     }
                 });
+        uses.expressions(GroupingOperation.class).forEach(this::locateColumns);
         uses.mentions().forEach(mention -> follow(mention, unnamed.contains(mention.expression())));
         uses.stars().forEach(this::expand);
         // An edit takes in those inside it.
@@ -216,15 +219,26 @@ final class BoundQuery {
         return type instanceof RowType || StoredType.parts(type).stream().anyMatch(BoundQuery::hasRows);
     }
 
+    /** The parser does not say where the names in a {@code GROUPING} stand. */
+    private void locateColumns(GroupingOperation grouping) {
+        int start = tokens.startOf(grouping) + 2;
+        for (Expression column : grouping.getGroupingColumns()) {
+            groupedAt.put(column, start);
+            start += QueryTokens.lengthOf(column) + 1;
+        }
+    }
+
     /** @param namesAColumn whether a query's column takes its name from this mention */
     private void follow(Mention mention, boolean namesAColumn) {
         List<Identifier> parts = mention.name();
         Field field = mention.field();
+        Integer start = parts.isEmpty() || parts.getFirst().getLocation().isEmpty()
+                ? groupedAt.get(mention.expression())
+                : Integer.valueOf(tokens.startOf(parts.getFirst()));
         // A star of an outer relation is analysed as mentions that stand nowhere.
-        if (parts.isEmpty() || parts.getFirst().getLocation().isEmpty()) {
+        if (start == null) {
             return;
         }
-        int start = tokens.startOf(parts.getFirst());
         moveOf(field, start).ifPresent(move -> {
             Optional<String> label =
                     Optional.ofNullable(analysis.getLabel(mention.expression())).flatMap(found -> found);

@@ -239,7 +239,7 @@ final class ColumnUses {
                 .isPresent();
     }
 
-    private <T> Stream<T> expressions(Class<T> kind) {
+    <T> Stream<T> expressions(Class<T> kind) {
         return analysis.getTypes().keySet().stream()
                 .map(NodeRef::getNode)
                 .filter(kind::isInstance)
