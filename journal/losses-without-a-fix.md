@@ -277,13 +277,13 @@ These runs are of the rules as they stand. None lost, forked or misread anything
 | Most forget, under a binding panel | 12,000 | 171,965 | 95,969 | 3,958 |
 | Racks, slow disks and recoveries | 5,000 | 12,190 | 18,892 | 2 |
 
-The ordinary kind needed a recovery in 69 before. We did not look into the rise. The jury's model gained two jurors and a forgetful one, and ran its usual 300 schedules of each kind.
+The ordinary kind needed a recovery in 69 before. [Even panels explain the rise](#the-seventh-reading). The jury's model gained two jurors and a forgetful one, and ran its usual 300 schedules of each kind.
 On three gateways and two workers, the outside checker's rules held through 10 faults and 3,740 statements (seed 6901), among them a kill of all nodes, a split, and an old and an empty disk.
 
 ## What is left now
 
 The premises are *serving*, *one gateway* and *replacing*, with what the accepted price leaves of the first. Workers may die in turn until two are left, five workers or more outlast any two at once, and a rack may be lost.
-*Starting* is dropped. In each row, two runs are the same to the nodes that must answer. Nobody else has yet read the rows that are new.
+*Starting* is dropped. In each row, two runs are the same to the nodes that must answer. [The seventh reading](#the-seventh-reading) checks the rows.
 
 | Shape and fault | Why there is no fix |
 |---|---|
@@ -294,3 +294,46 @@ The premises are *serving*, *one gateway* and *replacing*, with what the accepte
 | Four workers, and two forget | Two sides that each lack one share two |
 | Three racks, and all the witnesses in one forget with the gateways | Two sides that each lack a rack share one. Four workers in three racks are such a case, since some rack has just one |
 | Six workers or more, and two witnesses forget | Among six, two sides that each lack two share two. Among more, each further seat would outlast one more. **That is a choice and no proof:** every panel has a size, each seat syncs every commit, and some number of forgetful witnesses defeats any. We chose the number that a machine's snapshot, or that of one rack among six or more, can take back |
+
+## The seventh reading
+
+By someone who had written none of the above. **The rows are accepted up to six workers. The time in which all seats are vacant is a loss that has a fix.**
+
+| Row | Verdict |
+|---|---|
+| Five gateways, two workers, three resumes | **Accepted.** {A, B, C, D, V} and {B, C, D, E, W} must both serve |
+| Two workers, of which one forgets with most gateways | **Accepted.** No node that is left has seen the change |
+| Three workers, and a witness forgets too | **Accepted,** also where deaths in turn have left three |
+| Five workers, and a witness forgets too | **Accepted on the premise that five outlast any two at once.** That premise is new, and the sixth reading rejected this row without it. But 45dc9e81 kept it, `TrainingPromisesTest` demands it, and a rack among three holds two. A sixth worker closes the gap |
+| Four workers, and two forget | **Accepted** |
+| Three racks, and one's witnesses forget too | **Accepted** |
+| Six workers, and two forget | **Accepted** |
+| Seven or more, and two forget | **No proof, as the row says.** Five of seven would outlast two, where there are four racks or more. The same holds at every size, so this stays an assumption |
+
+### While all seats are vacant
+
+**To leave this out of the schedule was not sound.** The node at each vacant seat must answer before such a commit, and saves nothing. If it saved the entry first, the two runs would differ, and no premise would suffer.
+So that is the fix: a vacant seat counts only as far as its node has saved. It is not built, and is not small. A newcomer knows no cluster until a commit has admitted it, so it must keep an entry under a cluster that it has not joined, and a worker of another cluster must keep none.
+The loss needs all seats wiped, a change in the moments before the newcomers are seated, and all gateways forgetting it before an `Onlooker` has seen it. It is now an expected failure, and [an assumption](../docs/guarantees.md#what-weft-assumes).
+
+The schedule had also been narrowed further than the fork called for, and than the documents then claimed. It now has the second of these rules.
+
+| A worker is wiped once the last has joined, and | Forks in 12,000 |
+|---|--:|
+| no seat is vacant | 0 |
+| some other seat stays filled | 0 |
+| with no further condition | 1 (seed 4487) |
+
+### Why more schedules need a recovery
+
+Of the first 30,000 ordinary schedules, 28 needed one before, and 44 do now. Before, each had a wiped seat beside a false branch. Now 34 have that, and ten have no wiped seat. All ten have four or six seats, of which no majority agrees with any gateway's log.
+An odd panel cannot split evenly between the two branches of a resumed leader. An even one can, and cannot be overruled, since a change that three of four have confirmed looks the same once one of them has forgotten. So it is the price of outlasting that witness. Nothing was lost in any.
+
+### The changed tests, and real processes
+
+The changed tests of `cluster` are as strict as before. Seeds 37963 and 39535 were dropped because they now need no recovery, and 5486 now stops on two branches, so 4845 was added for a dropped branch.
+
+**One promise broke.** `weft away --rack` [waited for ever](bugs/rack-with-both-witnesses-waited-for-ever.md) for a rack with both of two workers, and `RackRestartTest` failed. The loss of such a rack, or of such a machine, now stops the catalog until one returns. That is the accepted price.
+
+Three gateways and two workers of 45dc9e81 were upgraded, and both workers were seated. They then served without the leader and with either worker paused, and a second gateway restarted meanwhile. The first insert after each pause took 5 s, and later ones 0.3 s at most.
+A cold start without one worker waited, named it, and went on when it came. Every read had all confirmed rows.

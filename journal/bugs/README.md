@@ -60,6 +60,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A follower kept entries that were never committed beneath an image that contradicted them](stale-entries-were-kept-beneath-an-image.md) |  | fixed |
 | WRONG | [`TRAIN` failed with "Job N ended long ago" while its job ran, so that a retry trained twice](train-failed-though-its-job-ran.md) | A4 | fixed |
 | CRASH | [The catalog kept a record of each step back of the clock for ever](steps-back-of-the-clock-were-kept-for-ever.md) |  | fixed |
+| HANG | [`weft away --rack` waited for ever for a rack with witnesses that nobody could replace](rack-with-both-witnesses-waited-for-ever.md) |  | fixed |
 | HANG | [One damaged identity file kept the whole cluster down after a loss of power](damaged-identity-stopped-the-cluster.md) | K1 | fixed |
 | HANG | [A drain cleared a worker for switching off that the catalog still needed](drain-did-not-ask-the-catalog.md) |  | fixed |
 | HANG | [A drained gateway that woke up could lead, and then nothing trained](drained-gateway-led.md) | B14 | fixed |
@@ -246,6 +247,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
 | HANG | [On full disks, versions that were no longer kept never freed their room](full-disks-keep-expired-versions.md) | Y4 | fixed |
 | HANG | [A cast of a number with a huge exponent to a decimal did not end](huge-exponent-held-up-a-cast.md) |  | fixed |
+| PROMISE | [A view could not be made if `GROUPING` named a column with its table](view-with-a-qualified-grouping-could-not-be-bound.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
 | PROMISE | [A busy gateway forgot a result whose reader paused for ten seconds before its last reply](busy-gateway-forgets-a-result-that-is-being-read.md) |  | fixed |
 | PROMISE | [Statements ran out of memory when nodes' clocks were months or years apart](clocks-years-apart-fail-statements.md) |  | fixed |

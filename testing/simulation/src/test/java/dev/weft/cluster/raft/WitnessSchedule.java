@@ -44,16 +44,20 @@ final class WitnessSchedule {
         TWO_RESUMED_BESIDE_A_PAIR,
         /** Harmless. There are two workers at first, which keep their disks and do not drain, and no gateway is resumed. */
         MOST_ON_OLD_DISKS_BESIDE_A_PAIR,
-        /** Harmless. As under a binding panel, but any worker may lose its disk once the last newcomer has joined, and no seat is vacant. */
+        /** Harmless. As under a binding panel, but any worker may lose its disk once the last newcomer has joined, unless all seats would be vacant. */
         MOST_FORGET_AS_SEATS_ARE_REPLACED,
+        /** The same without that exception. */
+        MOST_FORGET_AS_ALL_SEATS_FALL_VACANT,
         /** Harmless. As under a binding panel, but the first worker is resumed or put back too, and no odd panel gets named. */
         A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO,
         A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO;
 
         boolean letsMostForgetUnderABindingPanel() {
-            return this == MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL
-                    || this == MOST_FORGET_AS_SEATS_ARE_REPLACED
-                    || letsAWitnessForget();
+            return this == MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL || replacesSeats() || letsAWitnessForget();
+        }
+
+        boolean replacesSeats() {
+            return this == MOST_FORGET_AS_SEATS_ARE_REPLACED || this == MOST_FORGET_AS_ALL_SEATS_FALL_VACANT;
         }
 
         boolean letsAWitnessForget() {
@@ -105,7 +109,9 @@ final class WitnessSchedule {
             case RESUMED_BESIDE_A_SIXTH_VOTE -> new ModelWorld(random, plant, 5, pick(List.of(1, 2)));
             case TWO_RESUMED_BESIDE_A_PAIR -> new ModelWorld(random, plant, 5, 2);
             case MOST_ON_OLD_DISKS_BESIDE_A_PAIR -> new ModelWorld(random, plant, pick(List.of(3, 3, 5)), 2);
-            case MOST_FORGET_AS_SEATS_ARE_REPLACED, A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO ->
+            case MOST_FORGET_AS_SEATS_ARE_REPLACED,
+                    MOST_FORGET_AS_ALL_SEATS_FALL_VACANT,
+                    A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO ->
                 new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(3, 3, 5)));
             case A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO ->
                 new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(4, 4, 6, 8)));
@@ -130,7 +136,7 @@ final class WitnessSchedule {
                 || breach == Breach.MOST_ON_OLD_DISKS_BESIDE_A_PAIR) {
             faults.removeIf(fault -> fault == Fault.DRAIN_WORKER);
         }
-        if (breach == Breach.MOST_FORGET_AS_SEATS_ARE_REPLACED) {
+        if (breach.replacesSeats()) {
             faults.addAll(Collections.nCopies(12, Fault.WORKER_LOSES_DISK));
         }
         if (breach == Breach.A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO) {
@@ -436,8 +442,9 @@ final class WitnessSchedule {
                 world.workers.stream().allMatch(ModelWorker::hasJoined)
                         && new ModelLog(world.confirmed)
                                 .panels(Long.MAX_VALUE).getFirst().seats().stream()
-                                        .allMatch(seat ->
-                                                world.worker(seat).seat().equals(seat));
+                                        .anyMatch(seat -> !seat.equals(worker.seat())
+                                                && world.worker(seat).seat().equals(seat));
+            case MOST_FORGET_AS_ALL_SEATS_FALL_VACANT -> world.workers.stream().allMatch(ModelWorker::hasJoined);
             default -> !breach.letsMostForgetUnderABindingPanel() || worker.equals(world.workers.getFirst());
         };
     }

@@ -10,6 +10,7 @@ import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.simulation.machine.Seeds;
 import java.util.HashMap;
 import java.util.Map;
@@ -87,9 +88,16 @@ final class WitnessSimulationTest {
         assertThatSomeScheduleFails(firstSeed, controlPlant, controlBreach, "confirmed");
     }
 
+    /** The nodes at vacant seats answer for every commit, and save none. */
+    @Test
+    @KnownBug(value = "gateway-resumed-from-memory-forgets-commits", failsWith = "in the place of the confirmed")
+    void whatIsConfirmedWhileAllSeatsAreVacantIsNotForgotten() {
+        WitnessSchedule.run(4487, Plant.NONE, Breach.MOST_FORGET_AS_ALL_SEATS_FALL_VACANT);
+    }
+
     /** Witnesses name the end of a false branch that its holders have dropped, which may have been confirmed for all that anyone knows. */
     @ParameterizedTest
-    @CsvSource({"5486", "34676"})
+    @CsvSource({"4845", "5486", "34676"})
     void aRecoveryEndsTheStopAfterADroppedBranch(long seed) {
         assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).containsKey("recovered");
     }
