@@ -40,6 +40,8 @@ That run also made bytes look far worse than the profiles do, probably because e
 | Muon at batch 512 | 174; 132; 132 | 116; 128; 134 | 225, 214 |
 | A residual network with normalisation | 626; 611; 711 | 564; 590; 612 | 402, 308 |
 
+Scoring holds no bytes, and shares only the kernels. A layer of 1,024 took 3.5, 3.9 and 3.9 µs a row before, and 3.4, 3.3 and 3.6 after, at 256 rows. A single row took 36 µs at best with both. No whole query was timed.
+
 This is `desk` with Muon for 40 s, on a quiet EPYC with AVX2 alone, with two clusters at once. It is far from the 1.25 times that we aim at there.
 
 | Steady samples a second | 533084a8 | With this work | Medians |
