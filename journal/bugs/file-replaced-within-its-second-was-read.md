@@ -16,4 +16,6 @@ Without an ETag, a listing that has a file under ten seconds old waits for one t
 
 **What we did not do.** `If-Match` would leave the check to the server, and some ignore it. An inode misses a write in place, a time of change is as coarse as the other, and both can differ between two mounts of one share.
 
+The first version also remembered the columns of a young file without an ETag, and so missed a replacement that kept its time. `OtherPeoplesFilesTest.aColumnThatOnlyOneOfManyFilesHasIsSeen` showed that, and such a footer is read each time again.
+
 **Cost.** No further request. A job on S3 no longer waits a second for fresh files. A query waits for them on a store with whole seconds and no ETag.

@@ -61,6 +61,7 @@ final class FileColumns {
                         UTF_8);
         Columns columns = KNOWN.getIfPresent(key);
         if (columns == null) {
+            boolean isSettled = !UnreplacedReads.mayChangeUnseen(file);
             try {
                 columns = SHARED.intern(Footers.with(folder, file, FileColumns::of));
             } catch (TrinoException e) {
@@ -70,7 +71,9 @@ final class FileColumns {
                 }
                 throw e;
             }
-            KNOWN.put(key, columns);
+            if (isSettled) {
+                KNOWN.put(key, columns);
+            }
         }
         return columns;
     }

@@ -46,13 +46,17 @@ final class UnreplacedReads {
 
     /** Waits until a write would give another time to each file that was just listed. One that has an ETag needs no time. */
     static void settle(LakeFolder folder, Collection<FileEntry> files) {
-        Instant old = Instant.now().minus(YOUTH);
         files.stream()
-                .filter(file ->
-                        EntityTags.of(file).isEmpty() && file.lastModified().isAfter(old))
+                .filter(UnreplacedReads::mayChangeUnseen)
                 .map(file -> folder.isLocal() && !isWholeSecond(file.lastModified()) ? FINE_TICK : COARSE_TICK)
                 .max(Comparator.naturalOrder())
                 .ifPresent(Uninterruptibles::sleepUninterruptibly);
+    }
+
+    /** Whether a file is so young that it could be replaced and keep its time, and has no ETag to show that. */
+    static boolean mayChangeUnseen(FileEntry file) {
+        return EntityTags.of(file).isEmpty()
+                && file.lastModified().isAfter(Instant.now().minus(YOUTH));
     }
 
     static ConnectorSplitSource tagged(Listings.OfTransaction listings, ConnectorSplitSource splits) {
