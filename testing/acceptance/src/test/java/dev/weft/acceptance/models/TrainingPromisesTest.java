@@ -84,7 +84,7 @@ final class TrainingPromisesTest {
         assertThat(Bits.of(sql, "spread")).isEqualTo(reference);
         assertThat(sql.longValue("""
                 SELECT count_if(CAST(json_extract(node, '$.profile.flops') AS DOUBLE) > 0)
-                FROM UNNEST(CAST(json_extract('%s', '$.profiles') AS ARRAY(JSON))) t(node)""".formatted(analysis)))
+                FROM UNNEST(CAST(json_extract('%s', '$.profiles') AS ARRAY(JSON))) t(node)""".formatted(analysis.replace("'", "''"))))
                 .as("nodes that multiplied")
                 .isEqualTo(nodes);
     }
