@@ -3,7 +3,7 @@
 ## The problem
 
 A night of the main job learns from 0.25% of its source, which joins shipments with the aggregates of their readings. Yet each scan joined and aggregated all rows, and then threw nearly all away.
-On two nodes of 1 GB, such a job read its columns seven times, and took 15 to 30 times as long as a query that sums them. With scattered whole numbers for keys, every slice read all tables again.
+On two nodes of 1 GB, such a job read its columns seven times, and took 11 to 37 times as long as a query that sums them. With scattered whole numbers for keys, every slice read all tables again.
 With tracking numbers there were no slices: on one node of 1 GB, `CREATE MODEL` ran out of memory at three million shipments.
 
 ## The order had to change first
@@ -51,6 +51,33 @@ Trino takes a table function for an empty table, and would broadcast it. So join
 If the label is not in that table, it joins all rows. The rows that a holdout's condition leaves out are counted in the same pass, where they had a scan of their own.
 
 A sample of ids misses an id that many rows share, such as an empty text, or is swamped by it. So the first stage counts all its rows in 256 bins of ids. If over 1% stand out, the fit takes all rows and the old order, and a job fails and asks for a `REFIT`.
+
+## What it gave
+
+Two nodes of 1 GB and two cores each, on an AMD Zen 5 that other work kept very busy. Each shipment has five readings, the label is true in 0.5% of the rows, the last month is held out, and a job takes 0.25% of the rows.
+The measure is a query that sums the same columns, run just before each job. Bytes are all that the processes read, with sockets and temporary files. The old and the new build did not run in turn, so trust bytes more than seconds.
+
+| Shipments | Keys | Build | Bytes, over the query's | Time, over the query's |
+|---|---|---|--:|--:|
+| 2.1 million | In order | 45dc9e81 | 7.0, 7.4 | 11, 16 |
+| | Scattered numbers | 45dc9e81 | 7.1, 7.4 | 13, 31 |
+| | Scattered text | 45dc9e81 | 8.1 | 37 |
+| | In order | New | 2.1, 1.9 | 5.5, 4.3 |
+| | Scattered text | New | 2.2, 2.1 | 3.8, 3.8 |
+| 21 million | Scattered text | New | 1.12, 1.14, 1.13 | 1.39, 1.54, 1.46 |
+| | | The same, beside a run of tests | 1.08, 1.15, 1.10, 1.15 | 0.9, 1.7, 2.0, 1.8 |
+| | | Also drawn by class, beside tests | 1.08, 1.11 | 0.9, 1.4 |
+
+The times are of the whole job for the small tables, and until its spool was ready for the large. There each node held 2.6 GB, which is 2.6 times its memory; our disk had no room for four times.
+`CREATE MODEL` read them 1.1 to 1.2 times. With 30 million shipments on one such node, the old build's ran out of memory after 163 s.
+
+The limit is one read of the columns, and a hash of each key. A pass also joins about 300,000 shipments whatever their number, most of them for the pilots and the held-out rows, and moves their copies about six times. That is why the small tables miss the aim of 1.3.
+The small runs came before the fit recorded what a condition holds out, and took that whole month.
+
+A node that was killed in the midst of the readings, and started again, cost no second read of the shipments, and the job had the quiet one's fingerprint.
+
+A profile put 24% of the samples in two accessors, for a key's hash and for NULLs. Going round them gained nothing that these runs could show: a job took 28 to 44 s of processor before, and 30 to 37 s after.
+We have not measured partitioning on large tables, nor what the quotas do to a model's loss.
 
 ## What is left
 
