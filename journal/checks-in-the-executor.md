@@ -14,7 +14,7 @@ That took 42 s for six billion parameters on 400 nodes, commits waited for it, a
 | **Frames aside, in the same run** | Chosen. They share its threads, links and memory, and no iteration waits for them |
 | Weights from the frozen version in memory | It saves reading a file that the node has just written. But tiles may have shifted, keyed rows change in place, and other versions need the file anyway. Not built |
 | **Weights from the saved version, by the job's layout** | Chosen. A node reads its own tiles, as a rule from its own disk, and any version can be scored, also one of another program |
-| The arithmetic of training, whose long sums add in any order | About a third of the bytes at `target`. But then no other engine could stand in, and every owed check, search and new leader would have to lay out a run to get the same bits |
+| The arithmetic of training, whose long sums add in any order | Far fewer bytes at `target`. But then no other engine could stand in, and every owed check, search and new leader would have to lay out a run to get the same bits |
 | **The arithmetic of `predict`** | Chosen. A loss has the bits that it always had, and that `evaluate` gives |
 
 ## How it works
@@ -28,3 +28,34 @@ The node where the predictions end turns them into each row's loss. The validato
 - **The end.** The nodes stay until the result is judged. The published version is scored on tonight's rows after the first check, so the end scores only the result: on tonight's rows unless its last iteration was a check, and on the kept ones.
 
 Dealing files out stays for a job that has no attempt: owed checks, a search's verdict, and a leader that takes over at the very end. `holdout_rows = 0` still scores within its scan.
+
+## What it gains
+
+The model has 50 million parameters in 8 bits and the default optimizer. It trained on four local nodes, on eleven cores of a busy Zen 5, in three jobs of 25 to 27 iterations with a check of 4,096 rows after every ten. The fingerprints and held-out losses were equal.
+Old and new ran in turn, but the three old runs of that series passed their limit of 150 s. So the only whole old run is an earlier one, on a machine that was half as busy. The last three new runs were of 267e831d, which is described below.
+
+| Seconds | The three jobs | A check | From the last commit to the end |
+|---|---|--:|--:|
+| Before, the earlier run | 23.7, 29.4, 17.0 | 2.3 to 5.8 | 3.9, 12.3, 5.6 |
+| Before, cut off | 39.7; 31.8, 50.0; 32.6, 53.9 | | |
+| Now | 17.9, 14.0, 12.6 | 0.8 to 2.1 | 0.8, 0.8, 1.4 |
+| | 29.3, 22.9, 19.4 | 1.1 to 3.1 | 1.3, 1.1, 1.3 |
+| | 20.1, 12.4, 10.2 | 0.7 to 2.2 | 0.6, 0.6, 0.9 |
+| | 34.6, 20.7, 21.9 | 1.5 to 4.6 | 1.5, 0.9, 2.1 |
+
+A check's time is how long its commit waits, while training goes on. On idle nodes a pass takes 0.6 s, where the arithmetic alone takes 0.2 s. The rest should be reading the tiles on one thread, and packing them in each round.
+Scoring the published version early saves the end one such pass. The rest of the gain is the executor's.
+
+`target` was not run. These are the planner's prices, for equal nodes and before the grids were lined up. Its price of an iteration there was half of what real machines took, so these may be as hopeful.
+
+| Seconds at `target` | An iteration | A node is busy with a check | A pass from start to end |
+|---|--:|--:|--:|
+| The test machines' links | 1.18 | 1.6 to 1.9 | 3.3 |
+| 10 Gbit/s | 0.66 | 0.7 | 1.4 |
+
+Three quarters of a check's bytes are float32 sums, which is the price of `predict`'s bits. A job's end is its last save and two passes, or three if it made no check. So 2 s for a check and 10 s for the end are within reach, and not shown.
+
+## What is left
+
+The check for a constant still scores its rows from the gateway, which is slow for a large model whose loss has not beaten a constant's. 267e831d moves it to the job's nodes, and scores the published version from a job's first commit on.
+It is not merged: it shifts the simulation's schedules, so that none has an unreadable piece, and two searches fail the referee. In the one that we replayed, a trial tied with the recorded loss of a lost published version and was withheld, as the manual says. `SearchReferee` takes a lost rival for beaten, so it seems to be the referee that must change. A hand-written classifier also loads its version on one node, to learn whether it predicts logits.
