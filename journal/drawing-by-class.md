@@ -52,7 +52,19 @@ From step 50 on, predicted over actual positives was 0.97 to 1.04, against 0.90 
 **Thirty nights** of 40 batches of 256, on a million rows that gain 30,000 a night.
 
 After the first night the loss was 0.0300 against 0.0487. From the fifth on the two were level, at 0.0308 to 0.0319, so nothing was learned by heart.
-But the model by class predicted 0.77 to 1.01 times the actual positives, where `'equal'` gave 0.86 to 1.17. That is of four seeds, three of which ran for fifteen nights.
+But the model by class predicted 0.77 to 1.01 times the actual positives, where `'equal'` gave 0.86 to 1.17. That is of four seeds, three of which ran for twenty nights. **So in small batches it is calibrated worse.**
+
+We first blamed the short stretch of thinning with which each night begins, but one job on a table that did not grow gave 0.82 to 0.90 too. Then we took the changes apart, for two seeds, after 800 batches:
+
+| Last biases | Order | Predicted over actual | Loss |
+|---|---|---|---|
+| 0 | In turn, hardly thinned | 1.06, 1.05 | 0.03102, 0.03087 |
+| The shares | In turn, hardly thinned | 0.72, 0.88 | 0.03092, 0.03075 |
+| The shares | Uniform | 0.84, 0.94 | 0.03070, 0.03050 |
+| The shares | Thinned for 80 batches, then uniform | 0.84, 0.88 | 0.03127, 0.03071 |
+
+It comes with the start at the shares, and with neither the thinning nor the turns. Our guess is that Muon, whose steps have one size, undercounts a class that has about one row in a batch, and that a bias which starts far too high makes up for it.
+Batches of 4,096 do not show it. Nothing was built against it.
 
 **The tables of the benchmarks,** as AUC, for three seeds and a test set of our own. The others have no such class.
 
@@ -68,6 +80,7 @@ We had expected a small table not to notice, since it is thinned for only a few 
 
 ## What is left
 
+- With about one rare row in a batch, probabilities are 10 to 20% too low once the chances are equal.
 - No network of `desk`'s size was tried, and no label with many classes.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.
