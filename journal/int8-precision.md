@@ -122,3 +122,17 @@ Three more regressions without noise had an RMSE that was 6%, 20% and 27% higher
 
 A large mean takes up the seven bits of every activation, and what varies is lost below them. So a model that turns scaling off stays float32 unless it asks.
 The last two rows remain: the grid has no bits to spare, and rounding leaves a floor of noise.
+
+## Longer segments for gradients
+
+A gradient could have segments of 1,024 rows, and so scale its sums a quarter as often. **That is not built.** These trials say that it would pay.
+
+| A gradient of 2,816 by 4,608 from packed operands, on a busy Zen 5 | Billions of operations a second |
+|---|--:|
+| Groups of 512 rows, as today | 585 (528 to 610) |
+| Groups of 1,024 | 607 (570 to 626) |
+| The same in one segment | 722 (705 to 734) |
+
+Gradients are a third of the products, so a node would gain about 4%, less whatever packing loses when a block no longer fits the cache. The simulator gives `quarter` 1.43 s an iteration with groups of either size.
+In [the trial of Muon's tiles](muon-on-tiles.md#does-it-learn-as-well), operands that were rounded in such segments needed 1.00, 0.99 and 0.99 times the rows, over three seeds.
+The length would have to become part of a summation and of a packed operand, and the sums without oneDNN would need 24 bits, where they now have 22.

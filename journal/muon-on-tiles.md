@@ -31,7 +31,42 @@ A tile stays in cache, so nothing is packed. X'X needs no transpose, since the l
 | 64 | 5.9 | 5.1 |
 | 128 | 9.9 | 9.2 |
 
-On `desk` in 8 bits, an iteration took 0.51 to 0.52 s with tiles of 128, and 0.52 to 0.55 s with Adam. So we did not try 8-bit products in it. Cold, it took 4 s over its first matrix, so it is part of the warm-up.
+On `desk` in 8 bits, an iteration took 0.51 to 0.52 s with tiles of 128, and 0.52 to 0.55 s with Adam. So at first we did not try 8-bit products in it. Cold, it took 4 s over its first matrix, so it is part of the warm-up.
+
+## In 8 bits
+
+Once the layers' products ran on integers, the tiles were 8% of a node's time, and every iteration waits for them. So in a model of 8-bit precision, the tiles of 128 in an update multiply integers too.
+Scoring has no update, so stored versions predict what they did. Tiles of 64 stay in floats, since on paper the calls and the rounding would use up their gain.
+
+- **Each column has its own unit.** A first trial had one for the whole tile. But the polynomials rise steeply beyond their ranges, and what rounds to zero beside one large value is never damped. On paper that can overflow.
+- **The mean of the diagonal stays out of the products.** In the later steps X'X is near a multiple of the identity, which would take up the digits.
+- **Each step first divides by 1.03.** We tried 1,000 tiles of ranks from 1 to 256, with rows and columns of very different sizes. The greatest singular value of any result was 6.9 with no margin, 4.0 with 1.01, and 1.30 with 1.03.
+  A tile that ends with an element above 1.5 is computed again in floats. That happened four times with no margin, and never with one.
+
+| ns a weight, on one core of a busy Zen 5 | Floats | 8 bits |
+|---|--:|--:|
+| VNNI | 8.9 | 5.5 |
+| Held to AVX2, with the same bits | 18.1 | 14.3 |
+
+The nine products alone would take 3.4 ns with VNNI. The rest is eight passes over the tile in each step. The direction's cosine with that of floats is 0.99 on tiles of a high rank, and mostly over 0.95 on the others.
+A node of `target` has 15 million weights and four cores, so this takes 13 ms off an iteration. We did not measure it in a job, nor with AMX. The warm-up leaves these kernels out, since every node would pay for compiling them.
+
+### Does it learn as well?
+
+The interpreter trained seven layers of 256 for 3,000 steps of 1,024 rows, with the default recipe and tiles of 128. The task was the next character of Python's standard library, and all long sums were on the grid. The last three
+columns give the rows that a variant took, over those that the first two needed on average for its held-out loss.
+
+| | Seeds | Mean loss at the end | Rows, at step 1,000 | 2,000 | 3,000 |
+|---|--:|--:|--:|--:|--:|
+| Floats | 6 | 1.5585 | | | |
+| Floats, with the grid's step changed by a thousandth | 6 | 1.5619 | | | |
+| **8 bits** | 6 | 1.5611 | 1.000 | 1.014 | 1.007 |
+| With a margin of 1.01 | 6 | 1.5596 | 0.992 | 1.002 | 0.996 |
+| With margins of 1.01, 1.03 and 1 | 6 | 1.5626 | 1.003 | 1.004 | 1.019 |
+| The first step in floats, at 8.1 ns for 10.0 | 6 | 1.5627 | 0.995 | 1.012 | 1.019 |
+
+**We nearly kept the last row, for no reason.** Against the first row alone, 8 bits seemed to need 1.02 to 1.03 times the rows, and we blamed the rounding of small singular values. Only then did we run the second row, which
+differs from the first by chance alone, and by as much. So this trial cannot tell differences of less than about 2%.
 
 ## Where it loses
 

@@ -20,7 +20,8 @@ final class Int8Precision implements Program {
     @Override
     public synchronized Step step(long iteration) {
         return steps.computeIfAbsent(
-                mixed.step(iteration), step -> IntegerStep.of(step, IntegerProducts.ofTraining(step)));
+                mixed.step(iteration),
+                step -> IntegerStep.of(IntegerProducts.withIntegerTiles(step), IntegerProducts.ofTraining(step)));
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.weft.language;
 import dev.weft.tensor.Grid;
 import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Summation;
+import dev.weft.tensor.product.OrthogonalTiles;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -50,8 +52,7 @@ public final class IntegerProducts {
 
     /** The summation of each integer product, by its position in the step. */
     public static SortedMap<Integer, Summation> ofTraining(Step step) {
-        BitSet forward = OperatorGraph.needed(
-                step.operators(), step.result().stream().boxed().toList());
+        BitSet forward = forwardPass(step);
         SortedMap<Integer, Summation> summations = ofScoring(step);
         summations.replaceAll((id, ordered) -> {
             var product = (Operator.Product) step.operators().get(id);
@@ -62,6 +63,26 @@ public final class IntegerProducts {
                     : ordered;
         });
         return summations;
+    }
+
+    /**
+     * This training step with integer products in its largest orthogonal tiles. Smaller ones would gain too little, and those that lead to the
+     * loss stay as scoring has them. See journal/muon-on-tiles.md.
+     */
+    static Step withIntegerTiles(Step step) {
+        BitSet forward = forwardPass(step);
+        List<Operator> operators = new ArrayList<>(step.operators());
+        for (int id = forward.nextClearBit(0); id < operators.size(); id = forward.nextClearBit(id + 1)) {
+            if (operators.get(id) instanceof Operator.Orthogonalize tiles && tiles.side() == OrthogonalTiles.SIDE_MAX) {
+                operators.set(id, new Operator.Orthogonalize(tiles.shape(), tiles.input(), tiles.side(), true));
+            }
+        }
+        return new Step(List.copyOf(operators), step.state(), step.result(), step.updates());
+    }
+
+    private static BitSet forwardPass(Step step) {
+        return OperatorGraph.needed(
+                step.operators(), step.result().stream().boxed().toList());
     }
 
     /** Scoring adds every sum in order. The choice does not depend on how many rows are scored. */

@@ -71,8 +71,12 @@ public sealed interface Operator {
 
     record Transpose(Shape shape, int input) implements Operator {}
 
-    /** Brings the singular values of each square of so many rows and columns near 1. The squares count from the first element. */
-    record Orthogonalize(Shape shape, int input, int side) implements Operator {
+    /**
+     * Brings the singular values of each square of so many rows and columns near 1. The squares count from the first element.
+     *
+     * @param integers whether its products round their operands to 8 bits
+     */
+    record Orthogonalize(Shape shape, int input, int side, boolean integers) implements Operator {
         @Override
         public Alignment alignment() {
             return new Alignment(side, side, 1);

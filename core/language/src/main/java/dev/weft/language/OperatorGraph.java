@@ -74,8 +74,8 @@ public final class OperatorGraph {
                         shape, formula, inputs.stream().map(ids::applyAsInt).toList(), parameters);
             case Operator.Reduce(var shape, var fold, var over, int input) ->
                 new Operator.Reduce(shape, fold, over, ids.applyAsInt(input));
-            case Operator.Orthogonalize(var shape, int input, int side) ->
-                new Operator.Orthogonalize(shape, ids.applyAsInt(input), side);
+            case Operator.Orthogonalize(var shape, int input, int side, boolean integers) ->
+                new Operator.Orthogonalize(shape, ids.applyAsInt(input), side, integers);
             case Operator.Columns(var shape, int input, int offset) ->
                 new Operator.Columns(shape, ids.applyAsInt(input), offset);
             case Operator.Transpose(var shape, int input) -> new Operator.Transpose(shape, ids.applyAsInt(input));

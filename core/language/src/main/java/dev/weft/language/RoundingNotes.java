@@ -18,7 +18,7 @@ public final class RoundingNotes {
 
     /** @param tables the name of each operator of the exact step */
     public static String of(Step exact, SortedMap<Integer, Slot> tables) {
-        Step mixed = MixedPrecision.rounded(exact);
+        Step mixed = IntegerProducts.withIntegerTiles(MixedPrecision.rounded(exact));
         var integers = new IntegerStep(mixed, IntegerProducts.ofTraining(mixed));
         Map<String, List<Slot>> byRule = new LinkedHashMap<>();
         tables.forEach((id, table) -> {
@@ -48,6 +48,9 @@ public final class RoundingNotes {
     private static Optional<String> rule(Operator operator) {
         if (operator instanceof Operator.Product product) {
             return rule(product.summation());
+        }
+        if (operator instanceof Operator.Orthogonalize tiles && tiles.integers()) {
+            return Optional.of("Orthogonalised with products of 8-bit integers");
         }
         if (!(operator instanceof Operator.Apply apply && apply.formula() instanceof Formula.Unary last)) {
             return Optional.empty();

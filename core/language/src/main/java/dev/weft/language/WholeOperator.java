@@ -39,8 +39,8 @@ public interface WholeOperator {
                     case ROWS -> (_, values, out) -> Folds.rows(fold, values.apply(input), out, false);
                     case COLS -> (_, values, out) -> Folds.cols(fold, values.apply(input), out, false);
                 };
-            case Operator.Orthogonalize(var _, int input, int side) ->
-                (_, values, out) -> OrthogonalTiles.apply(values.apply(input), side, out);
+            case Operator.Orthogonalize(var _, int input, int side, boolean integers) ->
+                (_, values, out) -> OrthogonalTiles.apply(values.apply(input), side, integers, out);
             case Operator.Columns(var _, int input, int offset) ->
                 (_, values, out) -> ShiftedColumns.copy(values.apply(input), offset, out);
             case Operator.Transpose(var _, int input) -> (_, values, out) -> Transposes.copy(values.apply(input), out);

@@ -67,6 +67,23 @@ final class Int8PrecisionTest {
     }
 
     @Test
+    void onlyTheLargestTilesOfAnUpdateAreOrthogonalisedInIntegers() {
+        String network = NETWORK.formatted(300, "relu(z[i][l])");
+        String update = network.replace("- g[i][l]", "- orthogonalize(g[i][l], 128)");
+        String forward = network.replace("l-1], w[i-1][l])", "l-1], w[i-1][l] + orthogonalize(w[0][l], 128))");
+
+        assertThat(notes(update, SIGNATURE)).contains("Orthogonalised with products of 8-bit integers");
+        assertThat(notes(update.replace("128", "64"), SIGNATURE)).doesNotContain("Orthogonalised");
+        assertThat(Precision.INT8
+                        .applyTo(ProgramCompiler.bind(forward, SIGNATURE))
+                        .step(1)
+                        .operators())
+                .filteredOn(Operator.Orthogonalize.class::isInstance)
+                .isNotEmpty()
+                .noneMatch(operator -> ((Operator.Orthogonalize) operator).integers());
+    }
+
+    @Test
     void sparseFeaturesAreNeverRounded() {
         var sparse = new Signature(ROWS, FEATURES, CLASSES, 7, Map.of(), new ExtraInputs(List.of(), List.of(), 6));
         assertThat(notes(NETWORK.formatted(300, "relu(z[i][l])"), sparse))

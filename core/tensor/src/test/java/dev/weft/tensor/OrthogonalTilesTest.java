@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.tensor.product.OrthogonalTiles;
+import dev.weft.tensor.product.Products;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +25,7 @@ class OrthogonalTilesTest {
             }
         }
 
-        OrthogonalTiles.apply(tile, 128, tile);
+        OrthogonalTiles.apply(tile, 128, false, tile);
 
         double unexplained = IntStream.of(bits(tile))
                 .mapToDouble(value -> Math.pow(Float.intBitsToFloat(value), 2))
@@ -43,29 +43,74 @@ class OrthogonalTilesTest {
         assertThat(unexplained).isCloseTo(0, within(1e-4));
     }
 
-    @Test
-    void aTileDependsOnItselfAlone() {
-        Matrix in = random(150, 131);
-        Matrix whole = Matrix.zeros(150, 131);
-        OrthogonalTiles.apply(in, 64, whole);
+    /** Momenta have a low rank, and rows and columns of very different sizes. Those could carry the iteration out of its range. */
+    @ParameterizedTest
+    @CsvSource({
+        "128, 128, 200, 0",
+        "128, 128, 40, 1",
+        "128, 128, 7, 3",
+        "128, 128, 2, 1",
+        "128, 128, 1, 0",
+        "70, 9, 9, 0"
+    })
+    void integersGiveNearlyTheSameDirection(int rows, int cols, int rank, double spread) {
+        Random random = new Random(rank);
+        double cosines = 0;
+        for (int trial = 0; trial < 10; trial++) {
+            Matrix in = Matrix.zeros(rows, cols);
+            Products.multiply(
+                    uneven(rows, rank, spread, random), false, uneven(cols, rank, spread, random), true, in, false);
+            Matrix exact = Matrix.zeros(rows, cols);
+            Matrix rounded = Matrix.zeros(rows, cols);
+            OrthogonalTiles.apply(in, 128, false, exact);
+            OrthogonalTiles.apply(in, 128, true, rounded);
 
-        Rect part = new Rect(new Span(64, 150), new Span(64, 131));
-        OrthogonalTiles.apply(in.window(part), 64, in.window(part));
+            assertThat(bits(rounded)).isNotEqualTo(bits(exact));
+            // Either may leave a singular value anywhere from 0.7 to 1.3.
+            assertThat(Math.sqrt(dot(rounded, rounded) / dot(exact, exact))).isBetween(0.7 / 1.3, 1.3 / 0.7);
+            cosines += dot(exact, rounded) / Math.sqrt(dot(exact, exact) * dot(rounded, rounded));
+        }
+        assertThat(cosines / 10).isGreaterThan(rank < 10 ? 0.9 : 0.985);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64, false", "128, true"})
+    void aTileDependsOnItselfAlone(int side, boolean integers) {
+        Matrix in = random(2 * side + 22, 2 * side + 3);
+        Matrix whole = Matrix.zeros(in.rows(), in.cols());
+        OrthogonalTiles.apply(in, side, integers, whole);
+
+        Rect part = new Rect(new Span(side, in.rows()), new Span(side, in.cols()));
+        OrthogonalTiles.apply(in.window(part), side, integers, in.window(part));
 
         assertThat(bits(in.window(part))).isEqualTo(bits(whole.window(part)));
     }
 
-    @Test
-    void nothingStaysNothingAndAnOverflowIsNotHidden() {
-        Matrix row = Matrix.zeros(1, 8);
-        row.set(0, 2, 1e-20f);
-        row.set(0, 4, Float.NEGATIVE_INFINITY);
-        row.set(0, 7, Float.NaN);
+    @ParameterizedTest
+    @CsvSource({"2, false", "128, true"})
+    void nothingStaysNothingAndAnOverflowIsNotHidden(int side, boolean integers) {
+        Matrix row = Samples.of(1, 4 * side, (_, _) -> 0);
+        row.set(0, side, 1e-20f);
+        row.set(0, 2 * side, Float.NEGATIVE_INFINITY);
+        row.set(0, 4 * side - 1, Float.NaN);
 
-        OrthogonalTiles.apply(row, 2, row);
+        OrthogonalTiles.apply(row, side, integers, row);
 
-        int nan = Float.floatToRawIntBits(Float.NaN);
-        assertThat(bits(row)).containsExactly(0, 0, 0, 0, nan, nan, nan, nan);
+        Samples.assertBits(row, (_, col) -> col < 2 * side ? 0 : Float.NaN);
+    }
+
+    private static Matrix uneven(int rows, int cols, double spread, Random random) {
+        double[] sizes = IntStream.range(0, rows)
+                .mapToDouble(_ -> Math.exp(spread * random.nextGaussian()))
+                .toArray();
+        return Samples.of(rows, cols, (row, _) -> (float) (sizes[row] * random.nextGaussian()));
+    }
+
+    private static double dot(Matrix one, Matrix other) {
+        return IntStream.range(0, one.rows() * one.cols())
+                .mapToDouble(
+                        at -> one.get(at / one.cols(), at % one.cols()) * other.get(at / one.cols(), at % one.cols()))
+                .sum();
     }
 
     /** The cosine transform's basis, which is orthonormal. */

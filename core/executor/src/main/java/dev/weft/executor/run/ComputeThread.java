@@ -178,8 +178,8 @@ final class ComputeThread {
                         read(frameExecution, first),
                         offset + last.rect().cols().from() - first.rect().cols().from(),
                         write(frameExecution, last));
-            case Work.Orthogonalize(int side) ->
-                OrthogonalTiles.apply(read(frameExecution, first), side, write(frameExecution, last));
+            case Work.Orthogonalize(int side, boolean integers) ->
+                OrthogonalTiles.apply(read(frameExecution, first), side, integers, write(frameExecution, last));
             case Work.Copy _ -> read(frameExecution, first).copyTo(write(frameExecution, last));
             case Work.Await _, Work.RequestVectors _ -> {}
             case Work.LookUp(var lookup) ->

@@ -423,6 +423,24 @@ final class ExecutorTest {
         check(Precision.INT8.applyTo(new RandomProgram(random).bind()), random);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void orthogonalTilesOfIntegersHaveTheSameBitsOnAnyLayout(int seed) throws IOException {
+        Options options = new Options(
+                Task.CLASSIFICATION,
+                List.of(300, 140, 257),
+                Activation.RELU,
+                0,
+                false,
+                NetworkDesign.PLAIN,
+                new Optimization(Optimizer.MUON, 0, 0, Optimization.RateSchedule.CONSTANT, false, 0, 0, 128));
+        Program program = Precision.INT8.applyTo(bind(StandardNetwork.text(options), 70, 13, 10));
+
+        assertThat(program.step(1).operators())
+                .anyMatch(operator -> operator instanceof Operator.Orthogonalize tiles && tiles.integers());
+        check(program, new Random(seed));
+    }
+
     @Test
     void mixedPrecisionSendsLessThanHalfOfTheBytes() throws IOException {
         Options options = new Options(

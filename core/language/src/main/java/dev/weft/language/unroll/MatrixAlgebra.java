@@ -169,7 +169,7 @@ final class MatrixAlgebra {
         MatrixValue input = operators.stored(valueOf(operand));
         return node(
                 new MatrixOperation.Orthogonalized(operand, side),
-                operators.add(new Operator.Orthogonalize(input.stored(), input.operator(), side)));
+                operators.add(new Operator.Orthogonalize(input.stored(), input.operator(), side, false)));
     }
 
     MatrixNode rowSums(MatrixNode operand) {

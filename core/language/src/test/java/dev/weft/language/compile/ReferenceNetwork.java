@@ -140,7 +140,7 @@ final class ReferenceNetwork {
         state.put(moment, Run.combine(state.get(moment), gradient, (old, slope) -> 0.9 * old + 0.1 * slope));
         Matrix direction =
                 Run.matrix(Run.combine(state.get(moment), gradient, (now, slope) -> 0.9 * now + 0.1 * slope));
-        OrthogonalTiles.apply(direction, tile, direction);
+        OrthogonalTiles.apply(direction, tile, false, direction);
         double[][] values = state.get(slot);
         state.put(
                 slot,

@@ -48,6 +48,9 @@ public final class Estimator {
      */
     public static final double INTEGER_SPEEDUP = 3;
 
+    /** The same for orthogonal tiles, which round all their operands. */
+    private static final double INTEGER_TILE_SPEEDUP = 1.6;
+
     /** What a partial sum that adds in any order takes on a link. */
     private static final double BITS_PER_SUM = 8.3;
 
@@ -258,7 +261,8 @@ public final class Estimator {
             case Work.Send _ -> FLOPS_PER_ELEMENT_ENCODED * read(task);
             case Work.Receive _ -> FLOPS_PER_ELEMENT_ENCODED * written;
             case Work.LookUp _, Work.Scatter _ -> KeyCosts.flopsAtTheBatch(task);
-            case Work.Orthogonalize(int side) -> OrthogonalTiles.flopsPerElement(side) * written;
+            case Work.Orthogonalize(int side, boolean integers) ->
+                OrthogonalTiles.flopsPerElement(side) * written / (integers ? INTEGER_TILE_SPEEDUP : 1);
             case Work.RequestVectors _ -> 0;
             case Work.Import _, Work.Export _, Work.Keep _, Work.ReportLoss _, Work.Predict _, Work.Await _ -> 0;
         };

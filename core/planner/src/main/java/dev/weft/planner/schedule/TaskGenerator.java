@@ -382,7 +382,7 @@ final class TaskGenerator {
             case Operator.Apply apply -> new Work.Compute(apply);
             case Operator.Reduce reduce -> new Work.Aggregate(reduce, continues);
             case Operator.Columns columns -> new Work.ShiftColumns(columns.offset());
-            case Operator.Orthogonalize tiles -> new Work.Orthogonalize(tiles.side());
+            case Operator.Orthogonalize tiles -> new Work.Orthogonalize(tiles.side(), tiles.integers());
             case Operator.Transpose _ -> new Work.Transpose();
             case Operator.Product product
             when density(product.left()) < 1 ->

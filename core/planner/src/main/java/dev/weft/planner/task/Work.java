@@ -64,7 +64,7 @@ public sealed interface Work {
     record Transpose() implements Work {}
 
     /** Its view starts at a corner of one of the squares, and holds each of them whole. */
-    record Orthogonalize(int side) implements Work {}
+    record Orthogonalize(int side, boolean integers) implements Work {}
 
     /** Column c of the whole result is column c + offset of the whole operand, or zeros where it reads no such column. */
     record ShiftColumns(int offset) implements Work {}

@@ -147,7 +147,7 @@ public final class KernelCalibration {
         });
         exercises.add(() -> Products.packRight(x, false, buffer));
         Rect corner = Rect.of(17, 20);
-        exercises.add(() -> OrthogonalTiles.apply(x.window(corner), 32, out.window(corner)));
+        exercises.add(() -> OrthogonalTiles.apply(x.window(corner), 32, false, out.window(corner)));
         exercises.add(() -> Products.packRight(x, true, buffer));
         exercises.add(() -> Fingerprint.of(x, 0, 0, 0));
         Matrix line = Matrix.zeros(1, 150);

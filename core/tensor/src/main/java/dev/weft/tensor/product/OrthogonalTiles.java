@@ -22,12 +22,13 @@ import jdk.incubator.vector.VectorOperators;
  * Brings the singular values of each square tile of a matrix near 1, and keeps its singular vectors, by Newton and
  * Schulz's iteration. Those of at least a hundredth of the tile's norm end between 0.7 and 1.3, and smaller ones grow
  * about 75-fold. Each sum is one ascending chain of fused multiply-adds, so the bits are the same on any processor.
+ * The largest tiles may instead be {@link IntegerTiles}.
  */
 public final class OrthogonalTiles {
     public static final int SIDE_MAX = 128;
 
     /** Maps a singular value s to {@code a s + b s^3 + c s^5}. */
-    private record Polynomial(double a, double b, double c) {}
+    record Polynomial(double a, double b, double c) {}
 
     /**
      * Each is the polynomial that strays least from 1 on the range that the one before it leaves. They are part of the
@@ -57,9 +58,9 @@ public final class OrthogonalTiles {
      * Tiles count from the first row and column, and the last ones may be smaller. A tile of negligible values becomes
      * zeros, and one with a value that is not finite becomes NaN. The result may overwrite the operand.
      */
-    public static void apply(Matrix in, int side, Matrix out) {
+    public static void apply(Matrix in, int side, boolean integers, Matrix out) {
         Raw.requireShape(out, in.rows(), in.cols());
-        if (side < 1 || side > SIDE_MAX) {
+        if (side < (integers ? SIDE_MAX : 1) || side > SIDE_MAX) {
             throw new IllegalArgumentException("a tile cannot have a side of " + side);
         }
         MemorySegment scratch = SCRATCH.take(3 * SQUARE_BYTES);
@@ -67,25 +68,27 @@ public final class OrthogonalTiles {
             Span rows = new Span(top, Math.min(in.rows(), top + side));
             for (int left = 0; left < in.cols(); left += side) {
                 Rect tile = new Rect(rows, new Span(left, Math.min(in.cols(), left + side)));
-                orthogonalize(in.window(tile), scratch, out.window(tile));
+                if (!integers || !orthogonalizeIntegers(in.window(tile), scratch.address(), out.window(tile))) {
+                    orthogonalize(in.window(tile), scratch.address(), out.window(tile));
+                }
             }
         }
     }
 
-    private static void orthogonalize(Matrix in, MemorySegment scratch, Matrix out) {
+    /** Writes nothing, and returns false, if the rounding has carried the iteration out of its range. */
+    private static boolean orthogonalizeIntegers(Matrix in, long x, Matrix out) {
+        if (load(in, x, SIDE_MAX) && !new IntegerTiles().orthogonalize(STEPS, x, x + SQUARE_BYTES)) {
+            return false;
+        }
+        square(x, in.rows(), in.cols()).copyTo(out);
+        return true;
+    }
+
+    private static void orthogonalize(Matrix in, long x, Matrix out) {
         int side = Math.ceilDiv(Math.max(in.rows(), in.cols()), PADDING) * PADDING;
-        long x = scratch.address();
         long spare = x + SQUARE_BYTES;
         long factor = spare + SQUARE_BYTES;
-        if (in.rows() < side || in.cols() < side) {
-            square(x, side, side).clear();
-        }
-        in.copyTo(square(x, in.rows(), in.cols()));
-        float largest = largest(x, side);
-        if (largest < Packing.SMALLEST || !Float.isFinite(largest)) {
-            Raw.fillVectors(x, (long) side * ROW_BYTES, Float.isFinite(largest) ? 0 : Float.NaN);
-        } else {
-            scale(x, side, Math.scalb(1f, -Math.getExponent(largest)));
+        if (load(in, x, side)) {
             for (int step = 0; step < STEPS.size(); step++) {
                 step(STEPS.get(step), step == 0, x, side, factor, spare);
                 long next = spare;
@@ -94,6 +97,21 @@ public final class OrthogonalTiles {
             }
         }
         square(x, in.rows(), in.cols()).copyTo(out);
+    }
+
+    /** Copies a tile, with its largest magnitude brought to between 1 and 2. If it has none that counts, this writes the result, and returns false. */
+    private static boolean load(Matrix in, long x, int side) {
+        if (in.rows() < side || in.cols() < side) {
+            square(x, side, side).clear();
+        }
+        in.copyTo(square(x, in.rows(), in.cols()));
+        float largest = largest(x, side);
+        if (largest < Packing.SMALLEST || !Float.isFinite(largest)) {
+            Raw.fillVectors(x, (long) side * ROW_BYTES, Float.isFinite(largest) ? 0 : Float.NaN);
+            return false;
+        }
+        scale(x, side, Math.scalb(1f, -Math.getExponent(largest)));
+        return true;
     }
 
     /**
