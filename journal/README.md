@@ -145,7 +145,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Plain code](plain-code.md) | How the renaming was kept from changing any stored byte, and which pages the tests read |
 | [A newcomer's trials](newcomer-trials.md) | Where someone new to the code and the product stumbled, and what was mended |
 | [Runs on one machine](runs-on-one-machine.md) and [on real machines](runs-on-real-machines.md), and [their files](runs/README.md) | Every run of the benchmarks |
-| [Integers on the wire](integers-on-the-wire.md) | A grid that needs no state, Rice's code, and how coarse a sum may be |
+| [Integers on the wire](integers-on-the-wire.md) | A grid that needs no state, Rice's code on bytes, and how coarse a sum may be |
 | [8-bit training on real machines](eight-bits-on-real-machines.md) | What 100 nodes gained |
 | [400 and 1,000 nodes](four-hundred-and-a-thousand.md) | What the main job does at full size |
 | [Where the time goes](where-the-time-goes.md) | Each phase of the main job on 400 nodes, beside its limit, with its tail and what the nodes waited for |

@@ -63,3 +63,48 @@ This is Weft itself, with its grid: `weft bench learning --width 8192 --layers 3
 | SGD at 0.05 | 391 | 2.341, 2.341 | 1.994, 2.004 | 1.889, 1.896 | 1.803, 1.801 | 1.591, 1.591 |
 
 Under Adam, 8 bits reached float32's loss of step 180 in 1.03, 0.97 and 1.01 times the steps. We stopped SGD after one seed, for want of cores.
+
+## Coding what is held
+
+Coding took 12% of a node's time on a grid. Partial sums went from floats to doubles, and back to floats to be coded. Once activations and errors were held as bytes, they were widened to be coded, and rounded again by each receiver.
+So were the gates, at both ends. The coder also searched each block for its unit, and each group for its commonest symbols.
+
+Now nothing is converted or searched for. A block of sums stays in floats, with a note of its unit and a bound, and becomes doubles only if an addition might lose a bit. Rows and gates are coded from their bytes, in the order in which they lie.
+Every question of Rice's code is one comparison of a vector and one `pext`, which also leaves out what a gate closes. No value changes.
+
+These are for 128 rows by 4,608, with sums that come from memory, in ns of a thread's time for an element. Each is the median of 7 to 31 readings on a Zen 5 whose cores were all busy, so single readings were up to 1.8 times as long. Old and new ran in different processes.
+
+| | Bits, old | New | Encode and decode, old | New | With AVX2, old | New |
+|---|--:|--:|---|---|---|---|
+| Partial sums | 7.94 | 7.86 | 0.96, 0.94 | 0.78, 0.81 | 1.86, 1.72 | 0.80, 1.59 |
+| The same, gated | 4.00 | 3.92 | 1.15, 0.92 | 0.80, 0.86 | 2.89, 2.94 | 0.81, 1.59 |
+| Activations | 4.18 | 4.07 | 0.74, 0.64 | 0.51, 0.48 | 1.37, 1.34 | 0.54, 1.03 |
+| Errors | 4.27 | 4.13 | 0.74, 0.77 | 0.51, 0.48 | 1.52, 1.46 | 0.54, 1.04 |
+
+An element of a layer on a grid of 5 by 8 thus costs 25 ns to code where it cost 33, or 38 for 76 with AVX2, and its 2% fewer bytes save 3 to 4 ns on the real machines' links. Its products cost about 330 ns, and its bytes 170.
+So a node gains 2% there, or 5% with AVX2. We had hoped for 0.35 ns each way.
+
+| Step, for partial sums | Encode | Decode |
+|---|--:|--:|
+| One loop for all questions, with its masks in memory | 1.71 | 1.62 |
+| The same from the cache | 1.11 | 0.85 |
+| Four masks in variables, and bits that are or-ed into aligned longs, from the cache | 0.70 | 0.94 |
+| And a row's cache lines are touched first, from memory | 0.78 | 0.81 |
+
+**The first version was slower than the doubles.** A block has room for doubles, so its floats are followed by a gap of 1 kB, and the processor's prefetcher gives up. What remains is mostly the unary levels, six or seven for each block, of which the last ask few bytes.
+
+**Choosing the code by the link no longer pays,** on paper. Sixteen plain bits would save about 1 ns a sum, and cost one byte more, or 1.5 if gated. That wins only below 1 ns a byte, which is within one machine, and grids are seldom there.
+Rounded rows still go as plain bytes below 2 ns a byte. Coding them would save 1% of a node's time at 1.5 ns.
+
+## One bit less, in long runs
+
+The [trial of Muon's tiles](muon-on-tiles.md#in-8-bits) also tried coarser codes, over three seeds. The first row's ratios are of six seeds. Its layers are one segment wide, and were put on the grid all the same.
+
+| With Muon in 8 bits | Held-out loss | Rows, at step 1,000 | 2,000 | 3,000 |
+|---|---|--:|--:|--:|
+| Today's codes | 1.5623, 1.5625, 1.5611 | 1.00 | 1.01 | 1.01 |
+| A step of 0.2 | 1.5706, 1.5660, 1.5620 | 1.02 | 1.04 | 1.05 |
+| And a bit less for activations and errors | 1.5734, 1.5691, 1.5671 | 1.04 | 1.06 | 1.08 |
+
+With a bit less in each code, the simulator gives `quarter` 5.6 GB for 6.4, and 1.38 s an iteration for 1.43, in one run of twelve iterations. That gains less than the rows cost, so **the codes stay.** The short runs above had shown no loss.
+A wide network may bear more noise, which we did not try.

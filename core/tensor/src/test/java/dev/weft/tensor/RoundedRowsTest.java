@@ -84,15 +84,13 @@ final class RoundedRowsTest {
         int rows = floats.rows();
         int cols = floats.cols();
         RoundedRows received = room(rows, cols, bytes.quantization());
+        RoundedRows uncoded = room(rows, cols, bytes.quantization());
         if (bytes.isSelfContained()) {
-            MemorySegment message = Samples.dirty(MatrixCodec.length(bytes));
-            assertThat(MatrixCodec.encode(bytes, message)).isEqualTo(message.byteSize());
-            Matrix decoded = Samples.rubbish(rows, cols);
-            MatrixCodec.decode(message, decoded);
-            Samples.assertBits(decoded, floats::get);
-            MatrixCodec.roundedIn(message, received).orElseThrow().copyTo(received);
+            send(bytes, MatrixCodec.Effort.TIGHT, received, floats);
+            send(bytes, MatrixCodec.Effort.PLAIN, uncoded, floats);
         } else {
             received.round(floats);
+            uncoded.round(floats);
         }
 
         Matrix weights = Samples.normal(cols, 300, 2);
@@ -109,7 +107,7 @@ final class RoundedRowsTest {
             Matrix expected = Matrix.zeros(rows, 300);
             earlier.copyTo(expected);
             Products.multiply(floats, false, weights, false, expected, !summation.anyOrder(), summation, 0);
-            for (RoundedRows in : new RoundedRows[] {bytes, received}) {
+            for (RoundedRows in : new RoundedRows[] {bytes, received, uncoded}) {
                 Matrix out = Matrix.zeros(rows, 300);
                 FinishedProducts.multiply(
                         in.operand(),
@@ -137,10 +135,19 @@ final class RoundedRowsTest {
     void aMessageThatIsCutShortIsRefused() {
         RoundedRows rows = room(4, 300, Quantization.SIGNED);
         rows.round(Samples.normal(4, 300, 4));
-        MemorySegment message = Samples.dirty(MatrixCodec.length(rows));
-        MatrixCodec.encode(rows, message);
-        assertThatThrownBy(() -> MatrixCodec.roundedIn(message.asSlice(0, message.byteSize() - 1), rows))
+        MemorySegment message = Samples.dirty(MatrixCodec.maxBytes(rows));
+        long length = MatrixCodec.encode(rows, MatrixCodec.Effort.PLAIN, message);
+        assertThatThrownBy(() -> MatrixCodec.decodeRounded(message.asSlice(0, length - 1), rows))
                 .hasMessageContaining("cut short");
+    }
+
+    private static void send(RoundedRows bytes, MatrixCodec.Effort effort, RoundedRows to, Matrix expected) {
+        MemorySegment room = Samples.dirty(MatrixCodec.maxBytes(bytes));
+        MemorySegment message = room.asSlice(0, MatrixCodec.encode(bytes, effort, room));
+        Matrix decoded = Samples.rubbish(bytes.rows(), bytes.cols());
+        MatrixCodec.decode(message, decoded);
+        Samples.assertBits(decoded, expected::get);
+        assertThat(MatrixCodec.decodeRounded(message, to)).isTrue();
     }
 
     private static void same(Matrix floats, RoundedRows bytes, Function<Values, Matrix> reader) {

@@ -7,7 +7,9 @@ import dev.weft.tensor.Formula.UnaryFunction;
 import dev.weft.tensor.calibration.KernelCalibration;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
+import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.product.Packed;
+import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.wire.MatrixCodec;
@@ -29,6 +31,9 @@ final class SameBitsTest {
 
     private static final String INTEGER_DIGEST = "998f82fac683d56";
 
+    /** Of orthogonal tiles in 8 bits, and of Rice's code. */
+    private static final String CODE_DIGEST = "70cbc2fbf43dcc77";
+
     /** Warm, because the JIT has miscompiled a kernel before. */
     @ParameterizedTest
     @CsvSource({
@@ -41,7 +46,8 @@ final class SameBitsTest {
     })
     void onEveryKindOfMachine(String flag, String library, String state) throws IOException {
         assertThat(FreshJvm.run(List.of(flag, library), Digest.class, state))
-                .contains("digests [" + DIGEST + "]", "integers [" + INTEGER_DIGEST + "]");
+                .contains(
+                        "digests [" + DIGEST + "]", "integers [" + INTEGER_DIGEST + "]", "codes [" + CODE_DIGEST + "]");
     }
 
     static final class Digest {
@@ -53,6 +59,7 @@ final class SameBitsTest {
         static void main(String[] arguments) {
             Set<String> digests = new TreeSet<>(Set.of(compute()));
             Set<String> integers = new TreeSet<>(Set.of(multiplyIntegers()));
+            Set<String> codes = new TreeSet<>(Set.of(code()));
             if (arguments[0].equals("warm")) {
                 KernelCalibration.warmUp();
                 // Enough for the kernels that the warm-up leaves out to be compiled too.
@@ -60,8 +67,31 @@ final class SameBitsTest {
                     digests.add(compute());
                     integers.add(multiplyIntegers());
                 }
+                codes.add(code());
             }
-            System.out.println("digests " + digests + ", integers " + integers);
+            System.out.println("digests " + digests + ", integers " + integers + ", codes " + codes);
+        }
+
+        private static String code() {
+            Matrix x = apply(new Formula.Random(Distribution.NORMAL, 0));
+            Matrix out = Matrix.zeros(ROWS, COLS);
+            Rect tile = Rect.of(ROWS, OrthogonalTiles.SIDE_MAX);
+            OrthogonalTiles.apply(x.window(tile), OrthogonalTiles.SIDE_MAX, true, out.window(tile));
+            long digest = Fingerprint.of(out, 0, 0, 0);
+
+            Matrix wide = new Matrix(x.data(), 11, 2 * COLS, 2 * COLS);
+            Matrix gate = wide.window(Rect.of(2, 2 * COLS));
+            Matrix sums = Matrix.zeros(2, 4 * COLS);
+            Summation summation = Summation.inAnyOrder(Quantization.SIGNED, Grid.of(11));
+            Products.multiplyPartial(x.window(Rect.of(2, 11)), false, wide, false, sums, false, summation, 0);
+            MemorySegment buffer = Samples.dirty(MatrixCodec.maxBytes(2, 4 * COLS));
+            long length = MatrixCodec.encodeSums(sums, gate, buffer);
+            MatrixCodec.decodeSums(buffer, gate, sums);
+            digest += Arrays.hashCode(buffer.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
+            Matrix doubled = Matrix.zeros(2, 2 * COLS);
+            PartialSums.finish(sums, doubled);
+            Matrix rounded = apply(new Formula.Unary(UnaryFunction.INT8_SIGNED, new Formula.Input(0)), x);
+            return Long.toHexString(sent(rounded, x, Fingerprint.of(doubled, digest, 0, 0)));
         }
 
         private static String multiplyIntegers() {

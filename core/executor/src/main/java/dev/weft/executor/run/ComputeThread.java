@@ -37,7 +37,6 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** One thread's loop, which takes the most urgent operation and calls its kernel. */
@@ -203,8 +202,8 @@ final class ComputeThread {
             case Work.Receive receive -> {
                 pinnedBlocks.add(readyOperation.message().block(), false);
                 if (receive.continues()) {
-                    Matrix gate = accesses.size() > 1 ? read(frameExecution, first) : null;
-                    MatrixCodec.decodeSums(readyOperation.message().bytes(), gate, write(frameExecution, last), true);
+                    Values gate = accesses.size() > 1 ? readAsHeld(frameExecution, first) : null;
+                    MatrixCodec.decodeSums(readyOperation.message().bytes(), gate, write(frameExecution, last));
                 } else if (last.isRounded()) {
                     receive(readyOperation.message().bytes(), frameExecution.rounded(last, true, pinnedBlocks));
                 } else {
@@ -364,10 +363,7 @@ final class ComputeThread {
     }
 
     private void receive(MemorySegment message, RoundedRows target) {
-        Optional<RoundedRows> sent = MatrixCodec.roundedIn(message, target);
-        if (sent.isPresent()) {
-            sent.get().copyTo(target);
-        } else {
+        if (!MatrixCodec.decodeRounded(message, target)) {
             Matrix floats = pinnedBlocks.temporary(pool, Rect.of(target.rows(), target.cols()));
             MatrixCodec.decode(message, floats);
             target.round(floats);
@@ -379,18 +375,20 @@ final class ComputeThread {
         Task task = readyOperation.operation().task();
         MemoryPool.Block block;
         long written;
-        if (effort != MatrixCodec.Effort.TIGHT
-                && readAsHeld(readyOperation.pass(), accesses.getFirst()) instanceof RoundedRows rounded
-                && rounded.isSelfContained()) {
-            block = pool.allocate(MatrixCodec.length(rounded));
-            written = MatrixCodec.encode(rounded, block.memory());
+        FrameExecution pass = readyOperation.pass();
+        if (task.reads().getFirst().wide()) {
+            Matrix sums = read(pass, accesses.getFirst());
+            Values gate = accesses.size() > 1 ? readAsHeld(pass, accesses.get(1)) : null;
+            block = pool.allocate(MatrixCodec.maxBytes(sums.rows(), sums.cols()));
+            written = MatrixCodec.encodeSums(sums, gate, block.memory());
+        } else if (readAsHeld(pass, accesses.getFirst()) instanceof RoundedRows rounded && rounded.isSelfContained()) {
+            block = pool.allocate(MatrixCodec.maxBytes(rounded));
+            written = MatrixCodec.encode(rounded, effort, block.memory());
         } else {
-            Matrix values = read(readyOperation.pass(), accesses.getFirst());
-            Matrix gate = accesses.size() > 1 ? read(readyOperation.pass(), accesses.get(1)) : null;
+            Matrix values = read(pass, accesses.getFirst());
+            Matrix gate = accesses.size() > 1 ? read(pass, accesses.get(1)) : null;
             block = pool.allocate(MatrixCodec.maxBytes(values.rows(), values.cols()));
-            written = task.reads().getFirst().wide()
-                    ? MatrixCodec.encodeSums(values, gate, block.memory())
-                    : MatrixCodec.encode(values, gate, effort, block.memory());
+            written = MatrixCodec.encode(values, gate, effort, block.memory());
         }
         int length = BlockMessage.checkedLength(written);
         block.trim(length);

@@ -19,6 +19,9 @@ public record View(int value, Rect rect, boolean sliced, boolean wide, Quantizat
 
     /** The partial sums for a rectangle of a product. */
     public static View ofSums(int value, Rect result, boolean sliced) {
+        if (result.cols().from() % Quantization.SEGMENT != 0) {
+            throw new IllegalArgumentException(result + " cuts a block of partial sums");
+        }
         Span cols = new Span(
                 Math.multiplyExact(2, result.cols().from()),
                 Math.multiplyExact(2, result.cols().to()));

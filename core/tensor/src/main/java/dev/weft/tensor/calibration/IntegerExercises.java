@@ -11,6 +11,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Span;
 import dev.weft.tensor.Summation;
+import dev.weft.tensor.Values;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.onednn.ScaledSums;
 import dev.weft.tensor.product.Packed;
@@ -18,7 +19,9 @@ import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.raw.Raw;
+import dev.weft.tensor.wire.MatrixCodec;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 
 /** Calls that exercise the kernels of 8-bit products. */
@@ -40,6 +43,7 @@ final class IntegerExercises {
                 product(8, 64, 128),
                 partialSums(),
                 scales(),
+                codes(),
                 rounding(rows, filled(1, 2 * SEGMENT)));
     }
 
@@ -66,13 +70,45 @@ final class IntegerExercises {
         Packed right = right(64, n);
         Matrix sums = Matrix.zeros(8, 2 * n);
         Matrix c = Matrix.zeros(8, n);
+        Matrix wide = Matrix.zeros(8, 2 * n);
         return () -> {
             Products.multiplyPartial(left, Span.of(8), right, Span.of(n), sums, false, IN_ANY_ORDER, 0);
             Products.multiplyPartial(left, Span.of(8), right, Span.of(n), sums, true, IN_ANY_ORDER, 0);
+            PartialSums.finish(sums, c);
+            wide.clear();
+            PartialSums.add(sums, wide);
+            PartialSums.add(wide, sums);
             for (int cols : new int[] {8, 19}) {
-                Matrix some = new Matrix(sums.data(), 60, 2 * cols, 2 * cols);
-                PartialSums.add(some, some);
-                PartialSums.finish(some, new Matrix(c.data(), 60, cols, cols));
+                Matrix doubles = new Matrix(wide.data(), 60, 2 * cols, 2 * cols);
+                PartialSums.add(doubles, doubles);
+                PartialSums.finish(doubles, new Matrix(c.data(), 60, cols, cols));
+            }
+        };
+    }
+
+    /** Rows of several sizes, with and without zeros, in a whole segment and a ragged one. */
+    private static Runnable codes() {
+        int cols = SEGMENT + 75;
+        Matrix floats = Matrix.zeros(6, cols);
+        for (int at = 0; at < 6 * cols; at++) {
+            int row = at / cols;
+            floats.set(row, at % cols, at % 6 < row ? 0 : at * 37 % (127 >> row));
+        }
+        Matrix sums = Matrix.zeros(6, 2 * cols);
+        Matrix decoded = Matrix.zeros(6, cols);
+        MemorySegment message = bytes(MatrixCodec.maxBytes(6, 2 * cols));
+        Packed left = left(6, 64);
+        Packed right = right(64, cols);
+        RoundedRows rounded =
+                RoundedRows.in(bytes(RoundedRows.bytes(6, cols)), 6, cols, Quantization.SIGNED, () -> decoded);
+        return () -> {
+            rounded.round(floats);
+            MatrixCodec.encode(rounded, MatrixCodec.Effort.TIGHT, message);
+            MatrixCodec.decode(message, decoded);
+            Products.multiplyPartial(left, Span.of(6), right, Span.of(cols), sums, false, IN_ANY_ORDER, 0);
+            for (Values gate : Arrays.asList(null, rounded, floats)) {
+                MatrixCodec.encodeSums(sums, gate, message);
+                MatrixCodec.decodeSums(message, gate, sums);
             }
         };
     }

@@ -19,7 +19,6 @@ import dev.weft.tensor.wire.MatrixCodec;
 import java.lang.System.Logger.Level;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,24 +187,12 @@ public final class KernelCalibration {
                 new Summation(10),
                 0);
         Matrix out = Matrix.zeros(5, cols);
-        MemorySegment buffer = bytes(MatrixCodec.maxBytes(5, 2 * cols));
-        Matrix integers = Matrix.zeros(5, cols);
-        Matrix partialSums = Matrix.zeros(5, 2 * cols);
-        Matrix decodedSums = Matrix.zeros(5, 2 * cols);
-        for (int i = 0; i < 5 * cols; i++) {
-            int whole = Math.round(30 * dense.get(i / cols, i % cols));
-            integers.set(i / cols, i % cols, i < cols ? whole : Math.max(0, whole));
-            partialSums.data().setAtIndex(ValueLayout.JAVA_DOUBLE, i, whole);
-        }
+        MemorySegment buffer = bytes(MatrixCodec.maxBytes(5, cols));
         return () -> {
-            for (Matrix gate : Arrays.asList(null, sparse)) {
-                MatrixCodec.encodeSums(partialSums, gate, buffer);
-                MatrixCodec.decodeSums(buffer, gate, decodedSums, gate == null);
-            }
             for (MatrixCodec.Effort effort : List.of(MatrixCodec.Effort.SPARSE, MatrixCodec.Effort.TIGHT)) {
                 MatrixCodec.encode(dense, sparse, effort, buffer);
                 MatrixCodec.decode(buffer, out);
-                for (Matrix values : List.of(dense, sparse, rounded, sums, integers)) {
+                for (Matrix values : List.of(dense, sparse, rounded, sums)) {
                     MatrixCodec.encode(values, null, effort, buffer);
                     MatrixCodec.decode(buffer, out);
                 }

@@ -22,9 +22,6 @@ final class GridAdder implements IntegerBlocking.Adder {
     /** So many steps, added to a sum and taken away again, round it to whole steps. A sum has at most about 2^13. */
     private static final float ROUNDING_STEPS = 0x1.8p23f;
 
-    /** Half of what a float holds, which leaves room for the rounding of the bounds themselves. */
-    private static final float EXACT_STEPS = 0x1p23f;
-
     private static final long ROW_BYTES = (long) COLS * Float.BYTES;
     private static final ScalingKernel KERNEL = ScalingKernel.of(true);
     private static final Scratch FLOATS = new Scratch();
@@ -87,7 +84,7 @@ final class GridAdder implements IntegerBlocking.Adder {
 
     private void makeRoom(int row, int cols, float step, float bound) {
         float finest = Math.min(step, finestSteps[row]);
-        if (bounds[row] + bound > EXACT_STEPS * finest && bounds[row] > 0) {
+        if (bounds[row] + bound > PartialSums.EXACT_UNITS * finest && bounds[row] > 0) {
             moveToDoubles(row, cols);
             finest = step;
         }
@@ -113,15 +110,13 @@ final class GridAdder implements IntegerBlocking.Adder {
         if (hasDoubles[row] || Float.isInfinite(bounds[row])) {
             moveToDoubles(row, cols);
             long sums = doubles + 2 * ROW_BYTES * row;
-            if (!partial) {
-                PartialSums.loopNarrow(sums, to, cols);
-            } else if (accumulate) {
-                PartialSums.loopAdd(sums, to, cols);
+            if (partial) {
+                PartialSums.putDoubles(sums, to, cols, accumulate);
             } else {
-                Raw.copy(sums, to, (long) cols * Double.BYTES);
+                PartialSums.loopNarrow(sums, to, cols);
             }
         } else if (partial) {
-            PartialSums.loopWiden(floats + row * ROW_BYTES, to, cols, accumulate);
+            PartialSums.putFloats(floats + row * ROW_BYTES, finestSteps[row], bounds[row], to, cols, accumulate);
         } else {
             Raw.copy(floats + row * ROW_BYTES, to, (long) cols * Float.BYTES);
         }

@@ -198,7 +198,7 @@ public final class Products {
             throw new IllegalArgumentException("%s has no such part from term %d on".formatted(summation, firstTerm));
         }
         requireAligned(rows, summation.quantizes() ? 1 : ROW_ALIGN, left.outer());
-        requireAligned(cols, COL_ALIGN, right.outer());
+        requireAligned(cols, partial ? Quantization.SEGMENT : COL_ALIGN, right.outer());
         int floatsPerSum = partial ? 2 : 1;
         Raw.requireShape(c, rows.length(), floatsPerSum * cols.length());
         if (Raw.address(left.data(), leftBytes(left.outer(), left.inner(), left.quantization())) % Float.BYTES != 0) {

@@ -95,8 +95,12 @@ final class Quantizer {
     }
 
     private static void note(IntegerBlock block, int line, int sum, int squares) {
-        Raw.setFloat(block.norm(line), (float) Math.sqrt((float) squares) * Raw.getFloat(block.scale(line)));
+        Raw.setFloat(block.norm(line), norm(squares, Raw.getFloat(block.scale(line))));
         ALL.set(Raw.INT, block.shift(line), IntegerBlock.SHIFT * sum);
+    }
+
+    static float norm(int squares, float scale) {
+        return (float) Math.sqrt((float) squares) * scale;
     }
 
     private static int loopLargestOfRow(long from, int bytes) {

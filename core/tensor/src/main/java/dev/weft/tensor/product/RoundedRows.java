@@ -8,6 +8,7 @@ import static dev.weft.tensor.raw.Raw.FLOATS;
 import static dev.weft.tensor.raw.Raw.INTS;
 import static dev.weft.tensor.raw.Raw.ORDER;
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
+import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import dev.weft.tensor.Matrix;
@@ -148,6 +149,51 @@ public final class RoundedRows implements Values {
         return scaled;
     }
 
+    /** Whether a segment begins at this element, and has a scale. */
+    public boolean hasIntegers(int row, int col) {
+        return (window.cols().from() + col) % SEGMENT == 0 && !Float.isNaN(scale(row, col));
+    }
+
+    /** Where the bytes are of the segment that begins at this element, in the order of an {@link IntegerBlock}. */
+    public long integers(int row, int col) {
+        return segmentAt(col).integers(window.rows().from() + row);
+    }
+
+    /** How many bytes such a segment has, with its padding. */
+    public int depth(int col) {
+        return segmentAt(col).depth();
+    }
+
+    /** The byte that stands for zero. */
+    public int zero() {
+        return quantization() == Quantization.SIGNED ? IntegerBlock.SHIFT : 0;
+    }
+
+    public float scale(int row, int col) {
+        return Raw.getFloat(segmentAt(col).scale(window.rows().from() + row));
+    }
+
+    /** Completes a segment whose {@link #integers} have been written. */
+    public void setScale(int row, int col, float scale) {
+        IntegerBlock block = segmentAt(col);
+        int line = window.rows().from() + row;
+        Raw.setFloat(block.scale(line), scale);
+        Raw.setFloat(block.norm(line), Quantizer.norm(loopSquares(block.integers(line), block.depth(), zero()), scale));
+    }
+
+    private static int loopSquares(long words, int depth, int zero) {
+        IntVector squares = IntVector.zero(INTS);
+        for (int at = 0; at < depth; at += VECTOR_BYTES) {
+            IntVector word = IntVector.fromMemorySegment(INTS, ALL, (words + at) & ADDRESS_MASK, ORDER);
+            IntVector a = word.and(0xff).sub(zero);
+            IntVector b = word.lanewise(LSHR, 8).and(0xff).sub(zero);
+            IntVector c = word.lanewise(LSHR, 16).and(0xff).sub(zero);
+            IntVector d = word.lanewise(LSHR, 24).sub(zero);
+            squares = a.mul(a).add(b.mul(b)).add(c.mul(c).add(d.mul(d))).add(squares);
+        }
+        return IntVector.zero(INTS).add(squares).reduceLanes(ADD);
+    }
+
     /** Copies rows that are {@linkplain #isSelfContained self-contained}. */
     public void copyTo(RoundedRows target) {
         if (target.rows() != rows() || target.cols() != cols() || target.quantization() != quantization()) {
@@ -272,7 +318,7 @@ public final class RoundedRows implements Values {
         return cols.from() % SEGMENT == 0 && (cols.to() % SEGMENT == 0 || cols.to() == whole.inner());
     }
 
-    private void requireWholeSegments() {
+    public void requireWholeSegments() {
         if (!hasWholeSegments()) {
             throw new IllegalArgumentException(window + " cuts a segment");
         }
@@ -280,9 +326,8 @@ public final class RoundedRows implements Values {
 
     /** A byte in the lowest bits of {@link Quantizer#ROUNDER} is that much more than it, so one multiply-add gives its value exactly. */
     private void loopWiden(long words, int count, float scale, long to) {
-        int shift = quantization() == Quantization.SIGNED ? IntegerBlock.SHIFT : 0;
         FloatVector factor = FloatVector.broadcast(FLOATS, scale);
-        FloatVector offset = FloatVector.broadcast(FLOATS, -(Quantizer.ROUNDER + shift) * scale);
+        FloatVector offset = FloatVector.broadcast(FLOATS, -(Quantizer.ROUNDER + zero()) * scale);
         for (int at = 0; at < count; at += VECTOR_BYTES) {
             IntVector word = IntVector.fromMemorySegment(INTS, ALL, (words + at) & ADDRESS_MASK, ORDER);
             long target = (to + at + 3L * (at & -RUN)) & ADDRESS_MASK;

@@ -26,7 +26,8 @@ import javax.management.ObjectName;
  */
 final class JitDirectives {
     private static final String NEVER_INLINED = """
-            ["-dev/weft/tensor/product/Generated*.*",
+            ["+dev/weft/tensor/wire/RiceCode.a*",
+             "-dev/weft/tensor/product/Generated*.*",
              "-dev/weft/tensor/elementwise/Strips.*",
              "-dev/weft/tensor/elementwise/IntegerStrips.*",
              "-dev/weft/tensor/elementwise/Transcendentals.*",
@@ -35,8 +36,6 @@ final class JitDirectives {
              "-dev/weft/tensor/wire/Exponents.*",
              "-dev/weft/tensor/wire/TightRows.*",
              "-dev/weft/tensor/wire/ShortValues.*",
-             "-dev/weft/tensor/wire/IntegerBlocks.*",
-             "-dev/weft/tensor/wire/SumRows.*Floats",
              "-dev/weft/tensor/product/Packing.copy*",
              "-dev/weft/tensor/*.loop*",
              "-dev/weft/tensor/product/NonZeroTerms.markNonZeros",
@@ -63,8 +62,6 @@ final class JitDirectives {
                       "dev/weft/tensor/elementwise/Transcendentals.*",
                       "dev/weft/tensor/elementwise/RandomStrips.*",
                       "dev/weft/tensor/fold/Fingerprint.ofRow",
-                      "dev/weft/tensor/wire/IntegerBlocks.to*",
-                      "dev/weft/tensor/wire/SumRows.toFloats",
                       "dev/weft/tensor/wire/ShortValues.gather",
                       "dev/weft/tensor/wire/ShortValues.scatter",
                       "dev/weft/tensor/wire/TightRows.gatherTopBytes"],

@@ -5,19 +5,21 @@ import static dev.weft.tensor.raw.Raw.INT;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Values;
+import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.raw.Raw;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A lossless code for matrices in flight.
  *
  * <p>A message has a header of four little-endian integers: version and form, rows, columns, and its own length. The
  * plain form goes on with all elements; the sparse form with a bitmap of those that are not +0, and their values; the
- * tight form with {@link TightRows}. Values that are small integers, each block in a unit of its own, go as {@link IntegerRows}, and partial sums
- * as {@link SumRows}. {@link RoundedRows} can also go as they are. No form depends on the width of the machine's vectors.
+ * tight form with {@link TightRows}. {@link RoundedRows} go as they are, or as {@link CodedRows}, and partial sums
+ * as {@link SumRows}. No form depends on the width of the machine's vectors.
  */
 public final class MatrixCodec {
     /** How much processor time to spend on saving bytes. */
@@ -35,10 +37,19 @@ public final class MatrixCodec {
         PLAIN,
         SPARSE,
         TIGHT,
-        INTEGERS,
         SUMS,
         UNSIGNED_ROWS,
-        SIGNED_ROWS
+        SIGNED_ROWS,
+        CODED_UNSIGNED_ROWS,
+        CODED_SIGNED_ROWS;
+
+        Quantization quantization() {
+            return switch (this) {
+                case PLAIN, SPARSE, TIGHT, SUMS -> Quantization.NONE;
+                case UNSIGNED_ROWS, CODED_UNSIGNED_ROWS -> Quantization.UNSIGNED;
+                case SIGNED_ROWS, CODED_SIGNED_ROWS -> Quantization.SIGNED;
+            };
+        }
     }
 
     private static final int VERSION = 1;
@@ -64,10 +75,9 @@ public final class MatrixCodec {
     public static long encode(Matrix in, Matrix gate, Effort effort, MemorySegment out) {
         long start = Raw.address(out, Math.toIntExact(maxBytes(in.rows(), in.cols())));
         long body = start + HEADER_BYTES;
-        long integersEnd = new IntegerRows(in, in.cols(), gate).encode(body);
-        if (integersEnd != IntegerBlocks.NOT_INTEGERS) {
-            Reference.reachabilityFence(gate);
-            return writeHeader(Form.INTEGERS, in, integersEnd - start, out);
+        Optional<RoundedRows> integers = gate == null ? SmallIntegers.of(in) : Optional.empty();
+        if (integers.isPresent()) {
+            return encode(integers.get(), Effort.TIGHT, out);
         }
         return switch (effort == Effort.PLAIN && gate != null ? Effort.SPARSE : effort) {
             case PLAIN -> {
@@ -79,53 +89,69 @@ public final class MatrixCodec {
         };
     }
 
-    /** The length of the message in which rows go as they are. */
-    public static long length(RoundedRows in) {
-        return HEADER_BYTES + RoundedRows.bytesInMessage(in.rows(), in.cols());
+    /** Returns the room that rounded rows need. The code takes less than ten bits for each byte. */
+    public static long maxBytes(RoundedRows in) {
+        return HEADER_BYTES + RoundedRows.bytesInMessage(in.rows(), in.cols()) * 5 / 4 + SLACK_BYTES;
     }
 
-    /** Writes that message, for rows that are {@linkplain RoundedRows#isSelfContained self-contained}. It suits links whose bytes are cheap. */
-    public static long encode(RoundedRows in, MemorySegment out) {
-        in.copyTo(RoundedRows.inMessage(out.asSlice(HEADER_BYTES), in.rows(), in.cols(), in.quantization()));
-        Form form = in.quantization() == Quantization.SIGNED ? Form.SIGNED_ROWS : Form.UNSIGNED_ROWS;
-        return writeHeader(form, in, length(in), out);
-    }
-
-    /** The rows of a message of this shape, where they lie, if they went as they were. */
-    public static Optional<RoundedRows> roundedIn(MemorySegment in, Values shape) {
-        Form form = readForm(in, shape);
-        if (form != Form.SIGNED_ROWS && form != Form.UNSIGNED_ROWS) {
-            return Optional.empty();
+    /** Writes rows that are {@linkplain RoundedRows#isSelfContained self-contained}, and returns the message's length. */
+    public static long encode(RoundedRows in, Effort effort, MemorySegment out) {
+        long room = Math.toIntExact(maxBytes(in));
+        long start = Raw.address(out, room);
+        boolean signed = in.quantization() == Quantization.SIGNED;
+        if (effort == Effort.TIGHT) {
+            long end = new CodedRows(in, RiceCode.writing(start + HEADER_BYTES, start + room, in.cols())).encode();
+            return writeHeader(signed ? Form.CODED_SIGNED_ROWS : Form.CODED_UNSIGNED_ROWS, in, end - start, out);
         }
-        requireRoom(
-                HEADER_BYTES + RoundedRows.bytesInMessage(shape.rows(), shape.cols()),
-                Integer.toUnsignedLong(in.get(INT, 12)));
-        Quantization quantization = form == Form.SIGNED_ROWS ? Quantization.SIGNED : Quantization.UNSIGNED;
-        return Optional.of(RoundedRows.inMessage(in.asSlice(HEADER_BYTES), shape.rows(), shape.cols(), quantization));
+        in.copyTo(RoundedRows.inMessage(out.asSlice(HEADER_BYTES), in.rows(), in.cols(), in.quantization()));
+        long length = HEADER_BYTES + RoundedRows.bytesInMessage(in.rows(), in.cols());
+        return writeHeader(signed ? Form.SIGNED_ROWS : Form.UNSIGNED_ROWS, in, length, out);
+    }
+
+    /** Reads a message into whole segments, if it holds rows that were rounded as they are. Otherwise it returns false. */
+    public static boolean decodeRounded(MemorySegment in, RoundedRows out) {
+        Form form = readForm(in, out);
+        if (form.quantization() != out.quantization()) {
+            return false;
+        }
+        long length = Integer.toUnsignedLong(in.get(INT, 12));
+        long start = Raw.address(in, length);
+        if (form == Form.SIGNED_ROWS || form == Form.UNSIGNED_ROWS) {
+            requireRoom(HEADER_BYTES + RoundedRows.bytesInMessage(out.rows(), out.cols()), length);
+            RoundedRows.inMessage(in.asSlice(HEADER_BYTES), out.rows(), out.cols(), out.quantization())
+                    .copyTo(out);
+        } else {
+            new CodedRows(out, RiceCode.reading(start + HEADER_BYTES, start + length, out.cols())).decode();
+        }
+        Reference.reachabilityFence(in);
+        Reference.reachabilityFence(out);
+        return true;
     }
 
     /**
-     * Writes a message of partial sums, which are doubles, each in two of the matrix's columns. A zero loses its sign.
+     * Writes a message of {@link PartialSums}.
      *
      * @param gate if not null, it has a column for each sum, and those whose gate is not above zero are left out
      */
-    public static long encodeSums(Matrix sums, Matrix gate, MemorySegment out) {
-        long start = Raw.address(out, Math.toIntExact(maxBytes(sums.rows(), sums.cols())));
-        long end = new SumRows(sums, gate, false).encode(start + HEADER_BYTES);
+    public static long encodeSums(Matrix sums, @Nullable Values gate, MemorySegment out) {
+        long room = Math.toIntExact(maxBytes(sums.rows(), sums.cols()));
+        long start = Raw.address(out, room);
+        long end =
+                new SumRows(sums, gate, RiceCode.writing(start + HEADER_BYTES, start + room, sums.cols() / 2)).encode();
         Reference.reachabilityFence(gate);
         return writeHeader(Form.SUMS, sums, end - start, out);
     }
 
     /**
-     * Reads a message of {@link #encodeSums}, and sets the sums to it or adds it to them. Those left out count as zero.
+     * Adds a message of {@link #encodeSums} to the sums. Those left out count as zero.
      *
-     * @param gate the same as the sender's
+     * @param gate with the same values as the sender's
      */
-    public static void decodeSums(MemorySegment in, Matrix gate, Matrix sums, boolean add) {
+    public static void decodeSums(MemorySegment in, @Nullable Values gate, Matrix sums) {
         require(readForm(in, sums) == Form.SUMS, "it holds no sums");
         long length = Integer.toUnsignedLong(in.get(INT, 12));
         long start = Raw.address(in, length);
-        new SumRows(sums, gate, add).decode(start + HEADER_BYTES, start + length);
+        new SumRows(sums, gate, RiceCode.reading(start + HEADER_BYTES, start + length, sums.cols() / 2)).decode();
         Reference.reachabilityFence(in);
         Reference.reachabilityFence(gate);
         Reference.reachabilityFence(sums);
@@ -168,8 +194,11 @@ public final class MatrixCodec {
             }
             case SPARSE -> Bitmaps.decode(body, end, out);
             case TIGHT -> TightRows.decode(body, end, out);
-            case INTEGERS -> new IntegerRows(out, out.cols(), null).decode(body, end);
-            case UNSIGNED_ROWS, SIGNED_ROWS -> roundedIn(in, out).orElseThrow().copyTo(out);
+            case UNSIGNED_ROWS, SIGNED_ROWS, CODED_UNSIGNED_ROWS, CODED_SIGNED_ROWS -> {
+                RoundedRows rounded = SmallIntegers.room(out.rows(), out.cols(), form.quantization());
+                var _ = decodeRounded(in, rounded);
+                rounded.copyTo(out);
+            }
             case SUMS -> throw malformed("it holds partial sums");
         }
         Reference.reachabilityFence(out);
