@@ -33,6 +33,7 @@ import jdk.incubator.vector.IntVector;
  * identity goes through the products, since a large diagonal would take up all the digits. Floats are never added across a vector's lanes, so the
  * bits are the same on any processor. See journal/muon-on-tiles.md.
  */
+@SuppressWarnings("NarrowCalculation") // Offsets lie within a tile.
 final class IntegerTiles {
     private static final int SIDE = OrthogonalTiles.SIDE_MAX;
     private static final int LINE_BYTES = SIDE * Float.BYTES;
@@ -213,7 +214,7 @@ final class IntegerTiles {
                         .add(c.lanewise(LSHL, 16))
                         .add(d.lanewise(LSHL, 24))
                         .sub(ROUNDER_BITS * EACH_BYTE)
-                        .lanewise(XOR, 128 * EACH_BYTE)
+                        .lanewise(XOR, 0x80808080)
                         .intoMemorySegment(ALL, (panel + word * PANEL_ROW_BYTES) & ADDRESS_MASK, ORDER);
             }
             IntVector.zero(INTS).add(total).intoMemorySegment(ALL, totals + at, ORDER);

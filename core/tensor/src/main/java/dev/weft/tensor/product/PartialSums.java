@@ -46,20 +46,23 @@ public final class PartialSums {
         Raw.requireShape(into, from.rows(), from.cols() / 2 * 2);
         long source = Raw.address(from);
         long target = Raw.address(into);
-        for (int row = 0; row < from.rows(); row++) {
-            for (int col = 0; col < from.cols(); col += 2 * SEGMENT) {
-                int width = Math.min(SEGMENT, (from.cols() - col) / 2);
-                long block = source + from.byteOffset(row, col);
-                long to = target + into.byteOffset(row, col);
-                if (holdsFloats(block, width)) {
-                    putFloats(block, unit(block, width), bound(block, width), to, width, true);
-                } else {
-                    putDoubles(block, to, width, true);
+        try {
+            for (int row = 0; row < from.rows(); row++) {
+                for (int col = 0; col < from.cols(); col += 2 * SEGMENT) {
+                    int width = Math.min(SEGMENT, (from.cols() - col) / 2);
+                    long block = source + from.byteOffset(row, col);
+                    long to = target + into.byteOffset(row, col);
+                    if (holdsFloats(block, width)) {
+                        putFloats(block, unit(block, width), bound(block, width), to, width, true);
+                    } else {
+                        putDoubles(block, to, width, true);
+                    }
                 }
             }
+        } finally {
+            Reference.reachabilityFence(from);
+            Reference.reachabilityFence(into);
         }
-        Reference.reachabilityFence(from);
-        Reference.reachabilityFence(into);
     }
 
     /** Rounds the sums of all segments to float32. */
@@ -67,19 +70,22 @@ public final class PartialSums {
         Raw.requireShape(sums, out.rows(), 2 * out.cols());
         long source = Raw.address(sums);
         long target = Raw.address(out);
-        for (int row = 0; row < out.rows(); row++) {
-            for (int col = 0; col < out.cols(); col += SEGMENT) {
-                int width = Math.min(SEGMENT, out.cols() - col);
-                long block = source + sums.byteOffset(row, 2 * col);
-                if (holdsFloats(block, width)) {
-                    Raw.copy(block, target + out.byteOffset(row, col), (long) width * Float.BYTES);
-                } else {
-                    loopNarrow(block, target + out.byteOffset(row, col), width);
+        try {
+            for (int row = 0; row < out.rows(); row++) {
+                for (int col = 0; col < out.cols(); col += SEGMENT) {
+                    int width = Math.min(SEGMENT, out.cols() - col);
+                    long block = source + sums.byteOffset(row, 2 * col);
+                    if (holdsFloats(block, width)) {
+                        Raw.copy(block, target + out.byteOffset(row, col), (long) width * Float.BYTES);
+                    } else {
+                        loopNarrow(block, target + out.byteOffset(row, col), width);
+                    }
                 }
             }
+        } finally {
+            Reference.reachabilityFence(sums);
+            Reference.reachabilityFence(out);
         }
-        Reference.reachabilityFence(sums);
-        Reference.reachabilityFence(out);
     }
 
     /** A block of one sum has no room for a note. */
