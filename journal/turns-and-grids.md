@@ -26,6 +26,21 @@ A node that passes that test changes places with one that has a thin layer.
 
 **Racks.** The nodes of a pipeline stand in the order of their racks. No simulation or run has measured that.
 
+## The result
+
+Both columns have the prices of 45dc9e81, so they leave out all gains within a node.
+
+| Case | Before | After | Times as fast |
+|---|--:|--:|--:|
+| `quarter`, seeds 1 to 3 | 1.70, 1.72, 1.68 | 1.43, 1.40, 1.46 | 1.19 |
+| `target` | 2.42 | 1.63 | 1.48 |
+| `target` on busy hosts | 5.37 | 3.80 | 1.41 |
+| `quarter` on nodes of one core, seeds 1 to 3 | 4.49, 4.69, 4.48 | 4.48, 4.50, 4.37 | 1.02 |
+| `quarter` on 10 Gbit/s | 0.83 | 0.83 | 1.00 |
+
+**That misses the aims,** which are 1.02 s for `quarter`, 1.24 for `target`, and 0.63 on 10 Gbit/s. Of `quarter`'s 1.43 s, the mean node is busy for 0.79, the slowest node adds 0.45, and the round trip 0.2.
+A node that has shed all its turns must still multiply, take in its operands and send its sums. On equal machines 1.18 s remain, since the last layer has the batch for only what twenty passes of 21 ms leave.
+
 ## What each change gains
 
 | Change | Case | Without | With |
@@ -57,6 +72,9 @@ All but one of these only change a constant or the sides of the grids. [The thin
 
 An exchange moves 200 MB through the slow node's own links, and cost up to 2.4 s. Even a seating that knew the next 30 s gained only 4 to 7%, so little is left to pay for that.
 
+Two ideas were not built. On the simulated critical path, all arithmetic and coding of micro-batches is 0.06 s, and products already use all cores, so sharing the rest could save 0.03 s at most.
+The loss takes 35 ms from the last wide product to the first error. Its chain through three thin nodes is two short hops of that, and one hop would change the bits of a float32 sum.
+
 ## Threads of links
 
 On busy hosts the links' threads ran for 18 s and waited 58 s for a core. Since 6.12, Linux lets a thread ask for a short slice, and then runs it as soon as it wakes.
@@ -70,6 +88,11 @@ In a **real** trial on three Zen 5 cores, three threads computed and handed mess
 | **0.1 ms** | 0.10, 0.09 | 0.61, 0.28 |
 
 A lower priority for the compute threads would do the same, but would give their time to queries. The simulator lets links take a core at once, so it shows no gain from this.
+
+## The same bits
+
+`AnyOrderSumsTest` and `ExecutorTest` deal turns at random, beside shifts and joins. Eleven **real** processes, with the planner made to choose grids that line up and to deal, reached the same fingerprint
+at version 80 as when one of them was killed and the rest went on in ragged tiles.
 
 ## Wrong guesses
 

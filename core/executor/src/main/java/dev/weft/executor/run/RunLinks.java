@@ -12,6 +12,7 @@ import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.task.BroadcastTree;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.Work;
+import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -125,7 +126,7 @@ final class RunLinks {
     }
 
     private void receive(LinkProtocol linkProtocol, int peer) throws IOException {
-        PromptWaking.ask();
+        askForPromptWaking();
         inbound.put(linkProtocol, new Watch(peer));
         RunMeter.Share share = meter.receiving();
         while (true) {
@@ -141,6 +142,13 @@ final class RunLinks {
         }
     }
 
+    /** That costs more switches between threads, which a node of one core or with cheap links does not win back. */
+    private void askForPromptWaking() {
+        if (spec.threads() > 1 && spec.layout().wire() == MatrixCodec.Effort.TIGHT) {
+            PromptWaking.ask();
+        }
+    }
+
     private BlockingQueue<Envelope> outbox(int peer) {
         return outboxes.computeIfAbsent(peer, _ -> {
             BlockingQueue<Envelope> outbox = new LinkedBlockingQueue<>();
@@ -150,7 +158,7 @@ final class RunLinks {
     }
 
     private void transmit(int peer, BlockingQueue<Envelope> outbox) throws IOException, InterruptedException {
-        PromptWaking.ask();
+        askForPromptWaking();
         RunSpec.Peer address = peers.get(peer);
         try (SocketChannel channel = SocketChannel.open()) {
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
