@@ -89,6 +89,15 @@ In a **real** trial on three Zen 5 cores, three threads computed and handed mess
 
 A lower priority for the compute threads would do the same, but would give their time to queries. The simulator lets links take a core at once, so it shows no gain from this.
 
+Only nodes of several cores with dear links ask for it. On three **real** nodes of one core, on a very busy Zen 5 machine, it seemed to cost 4% at batch 512. These are milliseconds an iteration in two rounds, run in turn.
+The first row also lacks other changes of that day, and equal runs differ by up to 40%, so they rule out only a large loss.
+
+| | Four layers of 2,048, batch 512 | Batch 4,096 | Two layers of 64 |
+|---|--:|--:|--:|
+| Before the critical path and all of this | 97, 82 | 585, 417 | 2.4, 3.5 |
+| d9db89e2, which always asks | 94, 90 | 484, 365 | 1.9, 2.7 |
+| The same without asking, as such nodes now run | 90, 86 | 462, 525 | 3.1, 3.3 |
+
 ## The same bits
 
 `AnyOrderSumsTest` and `ExecutorTest` deal turns at random, beside shifts and joins. Eleven **real** processes, with the planner made to choose grids that line up and to deal, reached the same fingerprint
