@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -223,6 +225,19 @@ final class DamagedTablesTest {
                     .hasMessageContaining("has been changed");
         }
         assertThat(lake.ids(table)).containsExactly(2);
+    }
+
+    @Test
+    void aServerThatListsOtherTagsThanItServesIsReadOnceItsFilesAreOld() throws Exception {
+        String table = "parquet.main.two_tags";
+        lake.on(table, "CREATE TABLE # AS SELECT 1 id");
+        Path file = lake.file(lake.sql().value("SELECT \"$path\" FROM " + table));
+        replaceAtOneTime(file, Files.readAllBytes(file));
+        lake.store().follow((_, server) -> server.call().replaceFirst("(?im)^ETag: .*", "ETag: \"another\""));
+        assertThat(lake.ids(table)).containsExactly(1);
+
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().plus(Duration.ofHours(1))));
+        assertThatThrownBy(() -> lake.ids(table)).hasMessageContaining("has been changed");
     }
 
     /** The server keeps a file's ETag beside it, as an attribute. */

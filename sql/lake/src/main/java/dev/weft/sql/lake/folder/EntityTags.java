@@ -1,10 +1,13 @@
 package dev.weft.sql.lake.folder;
 
 import io.trino.filesystem.FileEntry;
+import io.trino.filesystem.FileIterator;
 import io.trino.filesystem.Location;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -26,6 +29,9 @@ public final class EntityTags implements ExecutionInterceptor {
     private static final ScopedValue<Map<String, String>> LISTED = ScopedValue.newInstance();
     private static final ScopedValue<Answers> READ = ScopedValue.newInstance();
 
+    /** A file's time is by another machine's clock, so one that seems this old may just have been written. */
+    private static final Duration YOUTH = Duration.ofSeconds(10);
+
     private record Answers(String key, Set<String> tags) {}
 
     /** A listed file's tag. It has none on a file system, nor on some servers. */
@@ -42,12 +48,19 @@ public final class EntityTags implements ExecutionInterceptor {
                 .orElse(file);
     }
 
+    /** Whether a write could still leave a file's time as it is. */
+    public static boolean isYoung(FileEntry file) {
+        return file.lastModified().isAfter(Instant.now().minus(YOUTH));
+    }
+
     /** Does work that reads a file on this thread, and fails if any of those bytes had another tag, whatever else came of them. */
     public static <T, X extends Throwable> T reading(
-            Location file, Optional<String> tag, ScopedValue.CallableOp<T, X> work) throws X {
+            LakeFolder lake, Location file, Optional<String> tag, ScopedValue.CallableOp<T, X> work) throws X {
         var answers = new Answers(file.path(), new HashSet<>());
         Runnable check = () -> {
-            if (tag.isPresent() && !answers.tags().stream().allMatch(tag.get()::equals)) {
+            if (tag.isPresent()
+                    && !answers.tags().stream().allMatch(tag.get()::equals)
+                    && !isOldAndStillListed(lake, file, tag.get())) {
                 throw changed(file);
             }
         };
@@ -60,6 +73,24 @@ public final class EntityTags implements ExecutionInterceptor {
         }
         check.run();
         return result;
+    }
+
+    /**
+     * Some servers list a file with one tag and serve it with another. There only its time shows a replacement, so it must be old at
+     * every read.
+     */
+    private static boolean isOldAndStillListed(LakeFolder lake, Location file, String tag) {
+        Map<String, String> tags = new HashMap<>();
+        return lake.reach(() -> ScopedValue.where(LISTED, tags).call(() -> {
+            FileIterator found = lake.files().listFilesStartingFrom(file.parentDirectory(), file.fileName());
+            while (found.hasNext()) {
+                FileEntry entry = found.next();
+                if (entry.location().path().equals(file.path())) {
+                    return tag.equals(tags.get(file.path())) && !isYoung(entry);
+                }
+            }
+            return false;
+        }));
     }
 
     public static TrinoException changed(Location file) {

@@ -22,7 +22,10 @@ public final class Footers {
 
     public static <T> T with(LakeFolder folder, FileEntry file, ForeignParquet.Work<T> work) {
         return EntityTags.reading(
-                file.location(), EntityTags.of(file), () -> with(folder.files(), file.location(), file.length(), work));
+                folder,
+                file.location(),
+                EntityTags.of(file),
+                () -> with(folder.files(), file.location(), file.length(), work));
     }
 
     public static <T> T with(TrinoFileSystem files, Location file, long length, ForeignParquet.Work<T> work) {

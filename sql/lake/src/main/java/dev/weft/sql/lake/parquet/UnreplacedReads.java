@@ -36,9 +36,6 @@ final class UnreplacedReads {
     /** A file system that keeps fractions of a second takes them from a clock which ticks at least this often. */
     private static final Duration FINE_TICK = Duration.ofMillis(20);
 
-    /** A file's time is by another machine's clock, so one that seems this old may just have been written. */
-    private static final Duration YOUTH = Duration.ofSeconds(10);
-
     /** The property of a split that takes its file's ETag to the node that reads it. */
     private static final String TAG = "weft.etag";
 
@@ -55,8 +52,7 @@ final class UnreplacedReads {
 
     /** Whether a file is so young that it could be replaced and keep its time, and has no ETag to show that. */
     static boolean mayChangeUnseen(FileEntry file) {
-        return EntityTags.of(file).isEmpty()
-                && file.lastModified().isAfter(Instant.now().minus(YOUTH));
+        return EntityTags.of(file).isEmpty() && EntityTags.isYoung(file);
     }
 
     static ConnectorSplitSource tagged(Listings.OfTransaction listings, ConnectorSplitSource splits) {
@@ -92,13 +88,15 @@ final class UnreplacedReads {
                 return Overlay.call(reads, method, arguments);
             }
             var part = (HiveSplit) arguments[2];
-            return checked(
-                    folder, part, (ConnectorPageSource) reading(part, () -> Overlay.call(reads, method, arguments)));
+            return checked(folder, part, (ConnectorPageSource)
+                    reading(folder, part, () -> Overlay.call(reads, method, arguments)));
         });
     }
 
-    private static Object reading(HiveSplit part, ScopedValue.CallableOp<Object, Throwable> work) throws Throwable {
+    private static Object reading(LakeFolder folder, HiveSplit part, ScopedValue.CallableOp<Object, Throwable> work)
+            throws Throwable {
         return EntityTags.reading(
+                folder,
                 Location.of(part.getPath()),
                 Optional.ofNullable(part.getSchema().serdeProperties().get(TAG)),
                 work);
@@ -108,7 +106,7 @@ final class UnreplacedReads {
     private static ConnectorPageSource checked(LakeFolder folder, HiveSplit part, ConnectorPageSource source) {
         var checkedBytes = new AtomicLong(-1);
         return Reflection.newProxy(ConnectorPageSource.class, (_, method, arguments) -> {
-            Object result = reading(part, () -> Overlay.call(source, method, arguments));
+            Object result = reading(folder, part, () -> Overlay.call(source, method, arguments));
             if (result instanceof SourcePage || (method.getName().equals("isFinished") && (boolean) result)) {
                 long bytes = source.getCompletedBytes();
                 if (checkedBytes.getAndSet(bytes) != bytes) {
