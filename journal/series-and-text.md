@@ -95,7 +95,7 @@ On the cold chain Adam in place of Muon gave 0.302, and filters that learn three
 | PyTorch, three threads | 76,200 | 65,400 | 69,500 |
 
 PyTorch makes 54,000 on one thread. Weft's compute threads take 14 µs a row, where the convolution's arithmetic needs about 3, and they are busy for little more than one core: an iteration is 230 small operators, many of which wait for each other.
-A sixth of the samples were copies of the spool's pages, which a node of 3 GB keeps on disk. Micro-batches of 256 rows in place of 128 gained 10% in one run.
+A sixth of the samples were copies of the spool's pages, since a segment of over 48 MB is paged. Micro-batches of 256 rows in place of 128 gained 10% in one run.
 
 ## Free text
 
@@ -124,3 +124,25 @@ The films then get 0.937, 0.932, 0.937 and 0.941, against 0.939 to 0.943. The pl
 `max_by(value, key)` becomes `max_by(value, ROW(key, value, bits))`, so ties go by the value, and then by its bits where equal values differ or have no order. `max(ROW(key, value))` would have needed no
 rewriting, but takes no map, and a NULL key would win. The covariances and the line keep five exact sums, and divide once. Ordinary queries are as they were.
 `array_agg(ROW(...) ORDER BY read_at)` already broke its ties, also with NULL fields and both zeros, which `last-and-trend.sql` now holds it to.
+
+## A second reader
+
+Someone who had not written this tried it on three nodes, whose folders 45dc9e81 had made.
+
+| Tried | What it showed |
+|---|---|
+| Models of 45dc9e81 with a text as a key and as a category | They predict the same bits, and a `REFIT` keeps their encodings |
+| Two series, a text, `max_by` and `regr_slope`, on one node, on three, and with one killed | One fingerprint |
+| Refits that add, reorder and drop among three series | Adding and reordering changed no prediction. Series that had grown twentyfold kept their ten steps in silence, which now gets a warning |
+| ONNX Runtime and the scalar `predict`, on 3,000 rows with gaps, NULL steps and empty series | At most 1.2e-7 apart, and equal |
+| Imports | [One was taken that should not be, and another refused obscurely](bugs/import-took-a-series-with-other-channels.md) |
+| 60 channels; one series of 300,000 steps; one row of ±1.79e308; series that are always NULL or empty | All train. The one long series does not raise the steps that are kept |
+| Fields that are swapped, added or retyped under a trained model | Refused by name |
+| NaN, both zeros, ties and `DISTINCT` in `max_by`, in 200 orders | One result, and a NaN key loses as in any query |
+| Text against codes | Addresses, JSON, firms' names and `SKU 17 AB` are words if they seldom repeat. Mail addresses, emoji and Chinese names are keys. So are sentences in Thai or only in kana, which have no spaces, and which `text` would not part either |
+
+**Arrays of one length stay a vector,** and a later row of another length fails the statement, with advice to refit. That is as in 45dc9e81, and reading the row as NULL would hide a changed feed. But a first month of full days makes a vector of what is meant as a series, unless `series` names it.
+**Text in a step** is refused at `CREATE MODEL`, where the user can still turn it into booleans.
+
+**The copies of the spool's pages are mostly no waste.** With 150,000 series they were 12% of 809 samples. Half of those were the first touch of a row's header, which misses the cache wherever it lies. All reading of batches took 14% of the samples,
+against 13% of 614 with a quarter of the rows, which stay in memory. That is one run of each. A label's read does copy its whole row, which would matter for far longer series.

@@ -524,6 +524,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A refit overlooks an id or a column that its new query derives otherwise](refit-overlooks-what-its-query-derives-otherwise.md) |  | fixed |
 | PROMISE | [A refit took a passing fault for a query with other rows](refit-took-a-fault-for-other-rows.md) |  | fixed |
 | PROMISE | [A refitted model's export was refused by a model of its own definition](refitted-export-was-refused-by-its-own-definition.md) |  | fixed |
+| PROMISE | [An import took the weights of a series with other channels](import-took-a-series-with-other-channels.md) |  | fixed |
 | PROMISE | [`TRAIN` is refused when a column's new type changes only the rounding of a derived vector](rounding-of-a-vector-refuses-training.md) |  | fixed |
 | PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | fixed |
 | PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |
@@ -628,6 +629,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Parquet files that were joined loaded as the first one alone](joined-parquet-files-loaded-as-the-first.md) |  | fixed |
 | WRONG | [A scan under a `LIMIT` did not notice that its attached file had been replaced](limit-missed-a-replaced-file.md) |  | fixed |
 | WRONG | [An attached file that was replaced within its second was read in silence](file-replaced-within-its-second-was-read.md) |  | fixed |
+| PROMISE | [A server that lists other ETags than it serves could not be read](server-with-two-tags-was-unreadable.md) |  | fixed |
 | WRONG | [An attached folder read joined files of Parquet as the first one alone](attached-folder-read-joined-files-as-the-first.md) | D208 | fixed |
 | WRONG | [A filter on an attached folder lost the pages in which Polars had written a NaN](filter-lost-polars-pages-with-a-nan.md) | D201 | fixed |
 | WRONG | [A filter skipped a file of Polars by the false bounds in an Iceberg manifest](manifest-repeated-polars-false-bounds.md) |  | fixed |

@@ -1,16 +1,20 @@
 package dev.weft.training.encoding;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.weft.training.encoding.Feature.Scaling;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -327,8 +331,8 @@ public record Encoding(
      */
     public Encoding withFeaturesOf(Encoding other, boolean anyOrder) {
         if (!outline(anyOrder).equals(other.outline(anyOrder))) {
-            throw new EncodingException("These weights were trained on %s, but the model has %s"
-                    .formatted(other.outline(false), outline(false)));
+            throw new EncodingException("These weights were trained on %s, but the model has %s%s"
+                    .formatted(other.outline(false), outline(false), adviceToReadAs(other)));
         }
         // The weights predict the label in the units that they were trained in.
         Optional<PredictionTarget> scaled = target.map(ours -> ours instanceof PredictionTarget.Quantity
@@ -351,6 +355,26 @@ public record Encoding(
                 weightExponent);
     }
 
+    /** A new model tells keys, free text and series by their values, so even the original's statement may read them otherwise. */
+    private String adviceToReadAs(Encoding other) {
+        String options = other.optionsForColumns().entrySet().stream()
+                .map(option -> "%s = ARRAY['%s']".formatted(option.getKey(), String.join("', '", option.getValue())))
+                .collect(Collectors.joining(", "));
+        return options.isEmpty() || optionsForColumns().equals(other.optionsForColumns())
+                ? ""
+                : "; create the model with " + options;
+    }
+
+    /** The options that say how its columns are read, as far as it has such columns. */
+    public Map<String, List<String>> optionsForColumns() {
+        return Maps.filterValues(
+                ImmutableMap.of(
+                        "embed", embedded().stream().map(Feature::column).toList(),
+                        "text", texts(),
+                        "series", series().stream().map(Feature::column).toList()),
+                names -> !names.isEmpty());
+    }
+
     private List<String> outline(boolean anyOrder) {
         List<String> outline = new ArrayList<>();
         features.forEach(feature -> outline.add(
@@ -361,7 +385,12 @@ public record Encoding(
         embedded()
                 .forEach(feature -> outline.add(
                         "keys " + feature.column() + " " + feature.keyType().describe(feature.bag())));
-        series().forEach(series -> outline.add("steps " + series.column()));
+        series().forEach(series -> outline.add("steps %s of %s"
+                .formatted(
+                        series.column(),
+                        series.channels().stream()
+                                .map(channel -> channel.elapsed() ? "time " + channel.name() : channel.name())
+                                .toList())));
         crosses.forEach(cross -> outline.add("cross " + cross.name()));
         if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
             outline.add("classes " + classes.values());

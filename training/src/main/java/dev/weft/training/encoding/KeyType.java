@@ -49,6 +49,6 @@ public enum KeyType {
     }
 
     String describe(boolean bag) {
-        return this == WORDS ? "text" : (bag ? "an array or a map of " : "a column of ") + description;
+        return this == WORDS ? "free text" : (bag ? "an array or a map of " : "a column of ") + description;
     }
 }

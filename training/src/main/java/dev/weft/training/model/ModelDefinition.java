@@ -1,11 +1,9 @@
 package dev.weft.training.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.collect.Maps;
 import dev.weft.language.network.ClassShares;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.encoding.Encoding;
-import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.InputOptions;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.source.SourceQuery;
@@ -62,16 +60,7 @@ public record ModelDefinition(
                 && encoding.series().size() == given.series().size()) {
             return this;
         }
-        return reshaped(columnsNamedBy(encoding));
-    }
-
-    /** The options that say how an encoding reads its columns, as far as it has such columns. */
-    public static Map<String, Object> columnsNamedBy(Encoding encoding) {
-        Map<String, List<String>> columns = Map.of(
-                "embed", encoding.embedded().stream().map(Feature::column).toList(),
-                "text", encoding.texts(),
-                "series", encoding.series().stream().map(Feature::column).toList());
-        return Map.copyOf(Maps.filterValues(columns, names -> !names.isEmpty()));
+        return reshaped(Map.copyOf(encoding.optionsForColumns()));
     }
 
     /** This definition with the default layers for so many rows. A small source overfits a second; see journal/bins-and-rare-keys.md. */

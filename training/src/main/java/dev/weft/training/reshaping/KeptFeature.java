@@ -98,6 +98,12 @@ record KeptFeature(Feature feature, List<List<Term>> inputs, Optional<String> ch
     /** The new fit's report of the column, made true of this feature. */
     ColumnReport report(ColumnReport found, Feature fitted) {
         ColumnReport report = found.encodedAs(ColumnReporter.describe(feature), ColumnReporter.inputsOf(feature));
+        if (feature instanceof Feature.Series was
+                && fitted instanceof Feature.Series now
+                && now.kept() > 2 * was.kept()) {
+            return report.warningOf(
+                    "Its series have grown far longer than the steps that its first fit keeps; select it under a new name to fit it afresh");
+        }
         boolean outgrown = !ConstantInputs.renewed(this, fitted, 0).equals(this)
                 || switch (feature) {
                     case Feature.Numeric number ->

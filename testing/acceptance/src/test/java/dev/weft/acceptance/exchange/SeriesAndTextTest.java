@@ -1,6 +1,7 @@
 package dev.weft.acceptance.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import ai.onnxruntime.OrtException;
@@ -105,6 +106,33 @@ final class SeriesAndTextTest {
         cluster.weft("import", "claims_twin", file.toString()).orThrow();
 
         assertThat(risks("claims_twin")).isEqualTo(risks("claims"));
+    }
+
+    @Test
+    void aFileIsRefusedByAModelThatReadsItsColumnsOtherwise() {
+        String file = export("claims.safetensors").toString();
+        sql.execute(CREATE.formatted("claims_twin", ", embed = ARRAY['remark']", COLUMNS, "later"));
+        assertThatThrownBy(() -> cluster.weft("import", "claims_twin", file).orThrow())
+                .hasMessageContaining(
+                        "with embed = ARRAY['remark'], text = ARRAY['remark'], series = ARRAY['loads', 'readings']");
+
+        String swapped =
+                "CAST(readings AS array(row(read_at timestamp(3), shock double, heat integer, open boolean))) AS readings";
+        sql.execute(CREATE.formatted("claims_twin", "", COLUMNS.replace("readings", swapped), "later"));
+        assertThatThrownBy(() -> cluster.weft("import", "claims_twin", file).orThrow())
+                .hasMessageContaining("steps readings of [time read_at, shock, heat, open]");
+    }
+
+    @Test
+    void aRefitWarnsOfSeriesThatHaveOutgrownTheirSteps() {
+        sql.execute("CREATE TABLE growing AS SELECT id, loads, claim FROM later");
+        sql.execute(CREATE.formatted("claims_twin", "", "*", "growing"));
+        sql.execute("TRAIN MODEL claims_twin FOR 1 ITERATIONS");
+        sql.execute("UPDATE growing SET loads = loads || loads || loads");
+        sql.execute("ALTER MODEL claims_twin REFIT");
+
+        assertThat((String) sql.value("SELECT warning FROM claims_twin.input_columns WHERE column_name = 'loads'"))
+                .contains("have grown far longer");
     }
 
     @Test

@@ -136,7 +136,7 @@ record ChangingStatements(
                     ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), doubtful, frozen, changes::add)
                     : fitted.encoding()
                             .holdingOut(seen.options().holdout().map(split -> split.firstOf(fitted.encoding())));
-            options.putAll(ModelDefinition.columnsNamedBy(encoding));
+            options.putAll(encoding.optionsForColumns());
             Model written = redefined.apply(seen);
             Model next = written.withInputs(
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), written.options(), store, change.lease()));
