@@ -831,6 +831,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A check of held-out rows that was always refused made the job train the same iterations for ever](refused-check-was-retrained-for-ever.md) | C13 | fixed |
 | HANG | [A schedule whose refusal came as an error of the cluster tried again for ever, and said nothing](schedule-retried-without-a-word.md) | C15 | fixed |
 | HANG | [A search outlasted its interval and its stop](search-kept-no-curfew.md) | X2, X6 | fixed |
+| HANG | [A node that joined a job after another could cut other frames than the rest](second-newcomer-cut-other-frames.md) |  | fixed |
 | HANG | [A worker of one core answered no call while it bound a job's program, so the sample was drawn on few nodes](small-nodes-went-deaf-while-binding.md) | H1 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job that was scanning for its held-out rows](stop-waited-for-a-scan-of-held-out-rows.md) | H5 | fixed |
 | HANG | [`STOP TRAINING` could not stop a job with `commit_every` that waited for its next spool](stop-waited-for-the-next-scan.md) | C12 | fixed |

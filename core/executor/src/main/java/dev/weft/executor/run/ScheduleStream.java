@@ -51,7 +51,7 @@ final class ScheduleStream {
     private final NavigableMap<Long, Deal> deals;
     private final Queue<Numbered> planned = new ArrayDeque<>();
     private final Set<Slot> slots = new LinkedHashSet<>();
-    private final boolean longIterations;
+    private final double flops;
     private Frames frames;
     private long number;
     private Layout layout;
@@ -72,8 +72,7 @@ final class ScheduleStream {
         this.frames = Planner.frames(spec.program(), iteration, spec.layout());
         this.layout = spec.layout();
         this.scheduler = schedulerOf(layout);
-        double flops = ArithmeticProfile.of(spec.program()).flops();
-        this.longIterations = flops / layout.nodeCount() > LONG_ITERATION_FLOPS_PER_NODE;
+        this.flops = ArithmeticProfile.of(spec.program()).flops();
     }
 
     /** The first iteration of the next frame. */
@@ -106,7 +105,9 @@ final class ScheduleStream {
         return planned.remove();
     }
 
+    /** It must rest only on what a newcomer knows too, which is nothing from before it joined. */
     private int iterationsMax() {
+        boolean longIterations = flops / layout.nodeCount() > LONG_ITERATION_FLOPS_PER_NODE;
         boolean unsettled = (longIterations && iteration - retiledAt < ITERATIONS_TO_SETTLE)
                 || (dealtAt.isPresent() && iteration - dealtAt.getAsLong() < ITERATIONS_TO_SETTLE);
         long untilJoining = retilings.values().stream()
