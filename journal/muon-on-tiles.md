@@ -68,6 +68,14 @@ columns give the rows that a variant took, over those that the first two needed 
 **We nearly kept the last row, for no reason.** Against the first row alone, 8 bits seemed to need 1.02 to 1.03 times the rows, and we blamed the rounding of small singular values. Only then did we run the second row, which
 differs from the first by chance alone, and by as much. So this trial cannot tell differences of less than about 2%.
 
+### A second reader
+
+Someone who wrote none of this tried 330 matrices of 1 to 130 rows and columns: constant, of rank one, sparse, zero, subnormal, near the largest float, and not finite. The bits were the same with and without oneDNN, on AVX-512 and held to AVX2.
+No element exceeded 1.28, and a result was finite exactly where that of floats was. The least cosine with floats was 0.82. In 150 products whose segments were tiny, huge or NaN, partial sums that went through [the wire's code](integers-on-the-wire.md) had the bits of the whole product.
+
+A model that 45dc9e81 had trained with such tiles, in layers of 300, 257 and 129, gave the same predictions and the same two exports, byte for byte. It trained on to one fingerprint in four layouts.
+A job that the upgrade interrupted ended at its last commit.
+
 ## Where it loses
 
 - **Small batches.** With 256 rows and layers of 512 it would add over half to a layer's time. It ended at 2.407, 1.728 and 0.709, where Adam had 2.378, 1.631 and 0.755.

@@ -103,6 +103,18 @@ The first row also lacks other changes of that day, and equal runs differ by up 
 `AnyOrderSumsTest` and `ExecutorTest` deal turns at random, beside shifts and joins. Eleven **real** processes, with the planner made to choose grids that line up and to deal, reached the same fingerprint
 at version 80 as when one of them was killed and the rest went on in ragged tiles.
 
+## A second reader
+
+Someone who wrote none of this read the way of a deal from the driver to the schedules, and found no race in it. A deal is queued before the grant that allows its iteration, and a node plans no frame before that grant.
+
+- `DealtTurnsTest` has the real driver send random turns to the real agents, while nodes join and die and messages come late, twice or never. It catches a node that drops one deal in twenty. Its executors are stand-ins.
+  A first draft ran twenty ordinary schedules of faults, in which no node joined and no deal came twice, so it now has a script of its own.
+- Real executors kept the interpreter's bits through an exchange of places, a join and a loss in grids that line up, with random turns, checks beside them, Muon and the provisional update. That was ten seeds, of which two stay in `AnyOrderSumsTest`.
+- Over 200 random networks were planned for dear links. Those whose grids lined up could all be dealt, exchanged, shifted, enlarged and made smaller.
+- The reading did find an older fault: [a second newcomer could cut other frames](bugs/second-newcomer-cut-other-frames.md).
+
+Hindsight wants a slow iteration in the older half of at least six. So a node that suddenly makes each iteration last a minute stays for about four of them, unless its probes show it to be sick. That was not tried.
+
 ## Wrong guesses
 
 - That dealing turns would give 1.26 times by itself. The sketch that said so had grids that line up, and the planner's did not.

@@ -25,7 +25,7 @@ slow_unit_tests=('*GatewayTest' GatewayChaosTest GatewayDiskTest GatewayFailureT
     DamagedCatalogTest CatalogFolderTest ReplicaTest VoteRaceTest GrowthTest '*SimulationTest' StoreNodeTest FullHeapExitTest
     UniformBatchesTest ClusterFeedsTest 'TableCommitterTest#writesThatQueueWithoutAMajorityGiveUpTogether' ExecutorTest ShortOfMemoryTest
     EncryptedLinkTest PlannerTest FuzzTest HugeMatrixTest WarmUpTest SameBitsTest MatrixFunctionsTest StandardNetworkTest
-    GradientTest CuttersTest FramesTest AnyOrderSumsTest SickNodesTest GroupUpkeepTest GroupBalancerTest RebalancingTest
+    GradientTest CuttersTest FramesTest AnyOrderSumsTest DealtTurnsTest SickNodesTest GroupUpkeepTest GroupBalancerTest RebalancingTest
     Int8PrecisionTest KeyedPlansTest TrinoOverridesTest CredentialsTest ArchiveWriterTest)
 
 # Installs what the given test files need. A few train on Fashion-MNIST, open the console in Chromium, or run Trino's npm or Python client.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.executor.CriticalPath;
 import dev.weft.executor.Deal;
+import dev.weft.executor.Retiling;
 import dev.weft.language.Operator;
 import dev.weft.language.Precision;
 import dev.weft.language.Program;
@@ -13,6 +14,7 @@ import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.language.network.NetworkDesign;
 import dev.weft.language.network.NetworkDesign.InitialWeights;
 import dev.weft.language.network.NetworkDesign.Normalization;
+import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Activation;
 import dev.weft.planner.Planner;
@@ -25,12 +27,14 @@ import dev.weft.planner.layout.LinedUpGrids;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TileRebalancer;
 import dev.weft.planner.layout.TurnWeights;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.task.Task;
 import dev.weft.planner.task.Work;
 import dev.weft.tensor.Grid;
 import dev.weft.tensor.Summation;
+import dev.weft.tensor.wire.MatrixCodec;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -49,6 +53,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class AnyOrderSumsTest {
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("executor.seeds", 4));
+    }
+
+    static IntStream fewSeeds() {
+        return IntStream.range(0, Integer.getInteger("executor.seeds", 2));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -98,6 +106,48 @@ final class AnyOrderSumsTest {
         rehearsal.dealAtRandom(grids.nodes(), new Random(1));
 
         assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
+    }
+
+    /** All that may befall a large job, while its turns change and held-out rows are scored beside it. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewSeeds")
+    void whenNodesOfSuchGridsChangePlacesJoinAndAreLost(int seed) throws IOException {
+        Random random = new Random(seed * 86_028_121L);
+        int width = pick(random, 513, 641, 769);
+        Program program = network(
+                List.of(width, pick(random, 514, width), width),
+                pick(random, Activation.RELU, Activation.GELU),
+                new NetworkDesign(pick(random, 0, 0, 1), pick(random, Normalization.values()), InitialWeights.AUTO, 0),
+                new Optimization(
+                        StandardNetwork.Optimizer.MUON,
+                        0,
+                        pick(random, 0, 1),
+                        Optimization.RateSchedule.CONSTANT,
+                        seed % 2 == 1,
+                        0,
+                        0,
+                        128),
+                pick(random, 67, 130));
+        Layout planned = layout(program, 12, pick(random, 4, 16), LinkCosts.NETWORK);
+        assertThat(planned.wire()).isEqualTo(MatrixCodec.Effort.TIGHT);
+        int block = planned.grain().tile();
+        LinedUpGrids grids =
+                LinedUpGrids.of(ArithmeticProfile.of(program), 12, block).orElseThrow();
+        int nodes = grids.nodes();
+        Layout first =
+                planned.withMachines(IntStream.range(0, nodes).boxed().toList()).withHomes(grids.homes(0, block));
+        Layout exchanged = TileRebalancer.exchanged(first, random.nextInt(grids.heavyNodes()), nodes - 1);
+        Layout joined = TileRebalancer.withTwin(exchanged, random.nextInt(nodes), nodes);
+        Rehearsal rehearsal = new Rehearsal(program, 9);
+        rehearsal.dealAtRandom(nodes + 1, random);
+        rehearsal.predictMeanwhile(65, List.of(first, exchanged));
+
+        assertThat(rehearsal.run(first, -1, 1, new Retiling(3, exchanged), Rehearsal.joining(7, exchanged, joined)))
+                .isEqualTo(rehearsal.expected(-1));
+
+        rehearsal.meanwhile = _ -> {};
+        assertThat(rehearsal.run(TileRebalancer.without(exchanged, random.nextInt(nodes)), 5, 2))
+                .isEqualTo(rehearsal.expected(5));
     }
 
     @Test
@@ -152,11 +202,15 @@ final class AnyOrderSumsTest {
     }
 
     private static Layout layout(Program program, int nodes, int microBatch) {
+        return layout(program, nodes, microBatch, LinkCosts.LOOPBACK);
+    }
+
+    private static Layout layout(Program program, int nodes, int microBatch, LinkCosts costs) {
         return Planner.plan(
                         program,
                         Geometry.parse("nodes = %d, layout = pipeline, micro_batch = %d".formatted(nodes, microBatch)),
                         Collections.nCopies(nodes, new Machine(1e11, 1, 1L << 30)),
-                        LinkCosts.LOOPBACK)
+                        costs)
                 .layout();
     }
 
@@ -166,14 +220,13 @@ final class AnyOrderSumsTest {
     }
 
     private static Program network(List<Integer> hidden, Activation activation, NetworkDesign design, int batch) {
+        return network(hidden, activation, design, ProgramCompiler.PLAIN_DESCENT, batch);
+    }
+
+    private static Program network(
+            List<Integer> hidden, Activation activation, NetworkDesign design, Optimization optimization, int batch) {
         var options = new StandardNetwork.Options(
-                StandardNetwork.Task.CLASSIFICATION,
-                hidden,
-                activation,
-                0,
-                false,
-                design,
-                ProgramCompiler.PLAIN_DESCENT);
+                StandardNetwork.Task.CLASSIFICATION, hidden, activation, 0, false, design, optimization);
         return new InAnyOrder(Precision.INT8.applyTo(ExecutorTest.bind(StandardNetwork.text(options), batch, 13, 5)));
     }
 

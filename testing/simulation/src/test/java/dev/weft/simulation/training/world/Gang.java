@@ -7,6 +7,7 @@ import dev.weft.language.Slot;
 import dev.weft.planner.Planner;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.planner.schedule.FrameScheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,7 @@ final class Gang {
     private final Program program;
     private final Map<Layout, Map<Slot, List<Tile>>> tiles = new HashMap<>();
     private final Map<Long, Integer> begun = new HashMap<>();
+    private final Map<Long, TurnWeights> turns = new HashMap<>();
     private final Map<Long, List<FrozenVersion.Tile>> handedOver = new HashMap<>();
 
     Gang(RunSpec spec) {
@@ -39,6 +41,11 @@ final class Gang {
     /** The tiles that the nodes had before an iteration at which others join. */
     List<FrozenVersion.Tile> handedOverAt(long iteration) {
         return handedOver.computeIfAbsent(iteration, _ -> new ArrayList<>());
+    }
+
+    /** The turns of the first node that began an iteration, which may be this one. */
+    TurnWeights turnsOf(long iteration, TurnWeights own) {
+        return turns.computeIfAbsent(iteration, _ -> own);
     }
 
     void forgetTheDead() {

@@ -13,6 +13,7 @@ import dev.weft.executor.RunSpec;
 import dev.weft.executor.WorkCounters;
 import dev.weft.language.Operator;
 import dev.weft.planner.layout.Layout;
+import dev.weft.planner.layout.TurnWeights;
 import dev.weft.simulation.time.Scheduler;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
@@ -60,6 +61,8 @@ final class ToyEngine implements BlockExecutor {
         private final Thread thread;
         private final long startedAt = world.now();
         private final Map<Long, Retiling> joinings = new HashMap<>();
+        private final Map<Long, TurnWeights> deals = new HashMap<>();
+        private TurnWeights turns = TurnWeights.EVEN;
         private Layout layout;
         private RunProfile profile = profileAfter(0);
         private long allowed = -1;
@@ -106,7 +109,14 @@ final class ToyEngine implements BlockExecutor {
 
         @Override
         public void deal(Deal deal) {
-            // Turns change nothing that this engine shows.
+            TurnWeights earlier = deals.putIfAbsent(deal.from(), deal.weights());
+            if (earlier == null) {
+                world.check(
+                        deal.from() > Math.max(allowed, spec.lastFixedIteration()), "A node hears too late of a deal");
+            } else {
+                world.check(earlier.equals(deal.weights()), "An iteration is dealt twice");
+                world.count("repeated deal");
+            }
         }
 
         @Override
@@ -216,8 +226,20 @@ final class ToyEngine implements BlockExecutor {
                                 .allMatch(peer -> peer == null || peer.joinings.containsKey(iteration)),
                         "Nodes join before all the others know of them");
                 gang.handedOverAt(iteration).addAll(state);
+                turns = TurnWeights.EVEN;
             }
+            takeTurns(iteration);
             return awaitAll(iteration, layout.nodeCount());
+        }
+
+        /** Real nodes that differ in their turns would wait for sums that never come. */
+        private void takeTurns(long iteration) {
+            turns = deals.getOrDefault(iteration, turns);
+            world.check(gang.turnsOf(iteration, turns).equals(turns), "Nodes disagree on the turns");
+            if (deals.containsKey(iteration)) {
+                world.count(
+                        spec.self() < spec.layout().nodeCount() ? "dealt iteration" : "dealt iteration of a newcomer");
+            }
         }
 
         /** @param work an iteration, or a negative number for a forward pass */

@@ -63,6 +63,9 @@ public final class World extends SimulatedWorld {
     /** Whether sources are read slowly and in pieces, which are kept. */
     public boolean withPieces;
 
+    /** Whether nodes now and then ignore a deal of turns, which is a planted bug. */
+    public boolean ignoresDeals;
+
     /** How often the long scans of each gateway, known by its store, have moved on. */
     public final Multiset<Store> signsOfScanning = HashMultiset.create();
 
