@@ -78,6 +78,23 @@ Batches of 4,096 do not show it. Nothing was built against it.
 
 We had expected a small table not to notice, since it is thinned for only a few batches. lending_club lost in two seeds of three, and we did not find out why. So the default begins at 10,000 rows, and the last three keep their bits.
 
+## What a second reader tried
+
+All ran on three nodes, on a busy AMD Zen 5.
+
+| Trial | Outcome |
+|---|---|
+| 3 million rows that mostly repeat, with heavy rows and a holdout: one job of 1,400 iterations, and three whose leader was killed in two scans | The same bits |
+| The printed program; a search on a trained model and on a new one | The same bits |
+| A rare class that becomes the majority, then vanishes, and a last night with one class | Thinned as it should be. After 300 iterations, 0.129 and 0.122 for 0.128 and 0.123 |
+| `RESTORE`, and `ALTER` in both directions, also of a model of 45dc9e81 | `training_batch` shows each run's own chances |
+| Regressions whose weights are a few huge ones, span five orders at 1e-20, fall as 1 / n from 1e25, or are mostly 0 | The weighted means, to 1.6% |
+| Two passes of batches beside a holdout | No held-out row, and in each pass every other row once |
+| A refit before the first training | [A bug](bugs/first-biases-kept-the-old-classes.md) |
+
+Part of the low probabilities comes from the average of the weights. With a label of 0.5% and the defaults, 17 versions of two seeds predicted 0.89 times the positives. The same runs without `average_iterations` gave 0.95, but swung from 0.71 to 1.10.
+So noisy logits are nearly calibrated, and their mean is too low. The gap closed to 0.96 by step 3,200. `'equal'` swung from 0.66 to 1.39.
+
 ## What is left
 
 - With about one rare row in a batch, probabilities are 10 to 20% too low once the chances are equal.

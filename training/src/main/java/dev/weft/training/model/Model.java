@@ -207,6 +207,11 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
         return new Model(name, id, createdAt, definition, others);
     }
 
+    /** This model with the inputs that were written for an encoding, whose classes may be others than before. */
+    public Model fittedAs(Encoding encoding, Inputs written) {
+        return new Model(name, id, createdAt, definition.startingAtSharesOf(encoding), written);
+    }
+
     /** This model, which keeps its name and its owner, with the definition and the encoding of another. */
     public Model definedAs(Model other) {
         return new Model(

@@ -74,17 +74,19 @@ public record ModelDefinition(
 
     /** A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise. */
     public ModelDefinition drawingFrom(Encoding encoding) {
+        boolean suited = options.network().isPresent() && options.drawing().isEmpty() && ClassDrawing.suits(encoding);
+        return (suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this).startingAtSharesOf(encoding);
+    }
+
+    /** The shares are kept by position, so they must be taken anew whenever the classes are fitted or moved. */
+    public ModelDefinition startingAtSharesOf(Encoding encoding) {
         if (options.network().isEmpty()
+                || options.drawing().isEmpty()
                 || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
             return this;
         }
-        ModelOptions chosen = options.drawing().isEmpty() && ClassDrawing.suits(encoding)
-                ? options.with(Map.of(ClassDrawing.NAME, "auto"))
-                : options;
-        if (!chosen.drawsByClass()) {
-            return this;
-        }
-        ModelOptions started = chosen.startingAt(ClassShares.of(classes.fittedWeights()));
+        ModelOptions started = options.startingAt(
+                classes.fitted().isEmpty() ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()));
         return new ModelDefinition(
                 started, source, started.expansion().orElseThrow(), transform, evenTies, precisionByWidth);
     }

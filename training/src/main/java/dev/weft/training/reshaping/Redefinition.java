@@ -10,6 +10,7 @@ import dev.weft.store.LostFileException;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.LostSource;
@@ -197,11 +198,11 @@ public final class Redefinition implements AutoCloseable {
         });
         TrainingRecipe recipe = Versions.recipeOf(snapshot(), goingOn, version);
         Model before = seen.definedAs(recipe.model());
-        Model after = before.withInputs(inputs);
+        Encoding aligned = before.withInputs(inputs).encoding(store);
+        Model after = before.fittedAs(aligned, inputs);
         Optional<List<Integer>> classes = before.encoding(store)
                 .target()
-                .flatMap(was ->
-                        KeptLabel.carryover(was, after.encoding(store).target().orElseThrow()));
+                .flatMap(was -> KeptLabel.carryover(was, aligned.target().orElseThrow()));
         if (classes.isPresent() && before.options().network().isEmpty()) {
             throw ModelException.invalid(
                     "Model '%s' has a program of its own, so its classes cannot be put where the clients of '%s' expect them; use CREATE OR REPLACE MODEL with CLONE",
@@ -218,7 +219,7 @@ public final class Redefinition implements AutoCloseable {
                         originOf(goingOn, version, Version.Origin.Kind.PROMOTED),
                         network,
                         recipe.source(),
-                        seen.takingOver(goingOn).withInputs(inputs),
+                        seen.takingOver(goingOn).fittedAs(aligned, inputs),
                         _ -> true),
                 rider);
     }

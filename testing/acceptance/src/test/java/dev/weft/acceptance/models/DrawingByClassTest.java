@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of 200,000 parcels, 1% of one kind and 5% of the other are lost. The 6,000 lost ones fill half of 94 batches twice over. */
 final class DrawingByClassTest {
@@ -100,6 +101,20 @@ final class DrawingByClassTest {
                 "ALTER MODEL thinned REFIT AS SELECT id, fragile, IF(lost, IF(w = 1, 'stolen', 'lost'), 'fine') AS kind FROM parcels");
         fingerprintAt(9);
         assertThat(lostIn(9)).isEqualTo(128);
+    }
+
+    /** The classes are fine, lost and stolen at first. The refits drop one of them, or put the commonest last. */
+    @ParameterizedTest
+    @ValueSource(strings = {"IF(lost, 'lost', 'fine')", "IF(lost, IF(w = 1, 'stolen', 'lost'), 'well')"})
+    void aModelThatIsRefittedBeforeItsTrainingStartsAsANewOneWould(String kind) {
+        String create = "CREATE OR REPLACE MODEL thinned WITH (label = 'kind', id = 'id', hidden = ARRAY[8]) AS ";
+        String source = "SELECT id, fragile, %s AS kind FROM parcels WHERE id < 12000";
+        sql.run(create + source.formatted(kind));
+        Object ofANewOne = fingerprintAt(0);
+
+        sql.run(create + source.formatted("IF(lost, IF(w = 1, 'stolen', 'lost'), 'fine')"));
+        sql.run("ALTER MODEL thinned REFIT AS " + source.formatted(kind));
+        assertThat(fingerprintAt(0)).isEqualTo(ofANewOne);
     }
 
     @Test

@@ -174,7 +174,7 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         Encoding encoding = (anyOrder ? KeptLabel.placedAsIn(theirs, ours) : ours).withFeaturesOf(theirs, anyOrder);
         Model.Inputs inputs =
                 Model.Inputs.write(encoding, model.inputs().scanCoreSeconds(), model.options(), store, lease);
-        return new Model(model.name(), model.id(), model.createdAt(), model.definition(), inputs);
+        return model.fittedAs(encoding, inputs);
     }
 
     private Version write(Model model, Safetensors head, InputStream file, Lease lease) throws IOException {

@@ -138,9 +138,11 @@ record ChangingStatements(
                             .holdingOut(seen.options().holdout().map(split -> split.firstOf(fitted.encoding())));
             options.putAll(encoding.optionsForColumns());
             Model written = redefined.apply(seen);
-            Model next = written.withInputs(
+            Model next = written.fittedAs(
+                    encoding,
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), written.options(), store, change.lease()));
             limits.plan(context.session().getUser(), () -> DefiningStatements.check(next, Optional.empty()));
+            next.requireChancesToFit(store);
             UnaryOperator<Transaction.Builder> rider = fedBy(seen, frozen.readings());
             if (!trained) {
                 cluster.catalog()
@@ -162,7 +164,7 @@ record ChangingStatements(
                     seen,
                     change.refit(
                             merged,
-                            model -> redefined.apply(model).withInputs(inputs),
+                            model -> redefined.apply(model).fittedAs(encoding, inputs),
                             source,
                             validator,
                             judged -> readsOtherwise
