@@ -107,10 +107,10 @@ at version 80 as when one of them was killed and the rest went on in ragged tile
 
 Someone who wrote none of this read the way of a deal from the driver to the schedules, and found no race in it. A deal is queued before the grant that allows its iteration, and a node plans no frame before that grant.
 
-- `DealtTurnsTest` has the real driver send random turns to the real agents, while nodes join and die and messages come late, twice or never. It catches a node that drops one deal in twenty. Its executors are stand-ins.
+- `DealtTurnsTest` has the real driver send random turns to the real agents, while nodes join and die and messages come late, twice or never. It held on 60 seeds, and catches nodes that drop one deal in twenty. Its executors are stand-ins.
   A first draft ran twenty ordinary schedules of faults, in which no node joined and no deal came twice, so it now has a script of its own.
 - Real executors kept the interpreter's bits through an exchange of places, a join and a loss in grids that line up, with random turns, checks beside them, Muon and the provisional update. That was ten seeds, of which two stay in `AnyOrderSumsTest`.
-- Over 200 random networks were planned for dear links. Those whose grids lined up could all be dealt, exchanged, shifted, enlarged and made smaller.
+- 400 random networks were planned for dear links. The 26 whose grids lined up could all be dealt, exchanged, shifted, enlarged and made smaller.
 - The reading did find an older fault: [a second newcomer could cut other frames](bugs/second-newcomer-cut-other-frames.md).
 
 Hindsight wants a slow iteration in the older half of at least six. So a node that suddenly makes each iteration last a minute stays for about four of them, unless its probes show it to be sick. That was not tried.
