@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class RoundOnceTest {
     /** A hand-written program with a skip. Its state is its gradient, so a NaN in a wrong place, or a missing one, shows. */
-    private static final String PROGRAM = """
+    static final String PROGRAM = """
             w1[0] AS (random_blocks(feature_width, 600, stream => 1, scale => 0.2)),
             w2[0] AS (random_blocks(600, 600, stream => 2, scale => 0.06)),
             w3[0] AS (random_blocks(600, 600, stream => 3, scale => 0.06)),

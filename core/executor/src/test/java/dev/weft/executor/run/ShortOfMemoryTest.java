@@ -128,6 +128,23 @@ final class ShortOfMemoryTest {
         checkAnyAcceptedBudget(program, random);
     }
 
+    static IntStream fewSeeds() {
+        return IntStream.range(0, Integer.getInteger("executor.seeds", 4));
+    }
+
+    /** Rounded rows with a NaN or a huge value need floats as well, for which the planner has left no room. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewSeeds")
+    void soDoTheyForIntegerProductsThatDiverge(int seed) throws IOException {
+        Random random = new Random(seed * 5_915_587L);
+        String activation = seed % 2 == 0 ? "z[i] + 1e31 * step(z[i] - 3)" : "sqrt(3 - z[i]) - 1.7";
+        String text = RoundOnceTest.PROGRAM.replace("#", activation) + " PREDICT c[i]";
+        Program program = Precision.INT8.applyTo(bind(text, pick(random, 300, 1100), 13, 5));
+        checkAnyThrift(program, random);
+        checkAnyAcceptedBudget(program, random);
+        checkRetilingWithinTheLeastBudget(program, random);
+    }
+
     static void checkAnyThrift(Program program, Random random) throws IOException {
         int nodes = pick(random, 1, 2, 3, 4, 7);
         Layout layout = Planner.plan(program, anyGeometry(random, nodes), machines(nodes, 1L << 30), LinkCosts.LOOPBACK)
@@ -180,7 +197,10 @@ final class ShortOfMemoryTest {
     @MethodSource("seeds")
     void tilesChangeHandsWithinTheLeastBudgetThatIsAccepted(int seed) throws IOException {
         Random random = new Random(seed * 611_953L);
-        Program program = anyProgram(random);
+        checkRetilingWithinTheLeastBudget(anyProgram(random), random);
+    }
+
+    private void checkRetilingWithinTheLeastBudget(Program program, Random random) throws IOException {
         Geometry geometry = anyGeometry(random, pick(random, 2, 3, 4));
         double[] speeds = random.doubles(geometry.nodes(), 5e10, 2e11).toArray();
         NavigableMap<Long, List<Layout>> accepted = new TreeMap<>();
