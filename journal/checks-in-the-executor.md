@@ -59,3 +59,10 @@ Three quarters of a check's bytes are float32 sums, which is the price of `predi
 
 The check for a constant still scores its rows from the gateway, which is slow for a large model whose loss has not beaten a constant's. 267e831d moves it to the job's nodes, and scores the published version from a job's first commit on.
 It is not merged: it shifts the simulation's schedules, so that none has an unreadable piece, and two searches fail the referee. In the one that we replayed, a trial tied with the recorded loss of a lost published version and was withheld, as the manual says. `SearchReferee` takes a lost rival for beaten, so it seems to be the referee that must change. A hand-written classifier also loads its version on one node, to learn whether it predicts logits.
+
+## A second reader
+
+Someone who did not write it ran four real nodes, with 20,000 held-out rows, an embedding and 8 bits. They killed a worker or the leader, paused either for 20 s, and sent `STOP TRAINING`, each at a check and at a job's end.
+All twelve jobs had the quiet run's fingerprint, losses, early stop and verdict, and none hung. Series, text, a mixed regression, a refit, a widening and a new precision had the loss of `evaluate`, on three and four nodes.
+
+A search with the most held-out rows [nearly filled the leader's heap](bugs/held-out-losses-filled-the-leaders-heap.md). What is remembered is now bounded in bytes for the whole gateway.

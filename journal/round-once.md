@@ -70,3 +70,11 @@ Taking the shift off at the end would be exact only while no addition rounds, wh
 - In the pipeline of three, after 45 s and before these changes, nodes idled for 15% of the time, and the compilers took 8%, the gateways' other threads 7% and the links' threads 5%. We found no large item in those threads. The executor's loop took 0.9 s to compile, twice, with every kernel's entry inlined, which a directive now forbids.
 - The optimizer's formulas move about 70 bytes a weight at 21 GB/s, so they are bound by memory. Running them piece by piece in the cache would save about as much as its further operations cost, by our estimate. Generated kernels for formulas were not tried, since each would have to be compiled on the job's own core.
 - A sum that crosses nodes in order still travels as floats, and its gate is widened for the wire.
+
+## A second reader
+
+Someone who did not write it trained five models on the build before, with two nodes, and on this one with four: odd widths in blocks of 100 and 37, a residual network, wide layers and a hand-written program.
+The fingerprints were equal, and a sixth diverged at the same iteration. Programs with NaNs and huge values kept the interpreter's bits under 16 random budgets, windows and retilings, of which `ShortOfMemoryTest` keeps four.
+
+The test of spares needed a narrower model, which hides no worse plan. By the planner's prices the old model went from 116 to 109 ms on two nodes, and from 115 to 102 with a third at a third of the speed. So that node now gains more than the 5% for which a job changes.
+The narrower one takes 93 and 96 ms, and 86 once the third node has 0.58 of the speed, so the test still needs both answers.

@@ -883,6 +883,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| CRASH | [The held-out losses of a search's trials filled the leader's heap](held-out-losses-filled-the-leaders-heap.md) |  | fixed |
 | CRASH | [The constants of a short statement filled the heap while it was planned](computed-constants-filled-the-heap.md) |  | fixed |
 | CRASH | [Copies of one large value filled the heap between two checkpoints](copies-of-one-large-value-ended-nodes.md) |  | fixed |
 | CRASH | [Each `CREATE OR REPLACE CATALOG` left a connector and its thread behind](each-new-key-leaked-a-connector.md) | E18 | fixed |

@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
@@ -84,9 +82,6 @@ public final class ClusterValidator implements Validator {
     /** Nodes say nothing until a file is done, and a large model's files all take about as long. Until then, that counts as progress. */
     private static final Duration USUAL_SILENCE_MAX = Duration.ofMinutes(2);
 
-    /** A job's end asks for two versions on two sets of rows. */
-    private static final int REMEMBERED_MAX = 6;
-
     private static final Endpoint<Scoring, byte[]> SCORE = new Endpoint<>("holdout.score", Scoring.class, byte[].class);
 
     /**
@@ -122,10 +117,22 @@ public final class ClusterValidator implements Validator {
     /** @param counts how many of the rows each file has */
     private record Labels(List<Integer> counts, double[] values, double[] weights) {}
 
-    private record Labelled(Model model, FileRef rows) {}
+    /** Labels depend on nothing else, so the trials of a search share them. */
+    private record Labelled(FileRef encoding, FileRef rows) implements HeldOutMemory.Key<Labels> {
+        @Override
+        public int doublesIn(Labels labels) {
+            return labels.values.length + labels.weights.length;
+        }
+    }
 
     /** A version has another manifest once it is committed, but the same fingerprint. */
-    private record Scored(Labelled labelled, long version, String fingerprint, List<String> without) {}
+    private record Scored(Object job, Model model, FileRef rows, long version, String fingerprint, List<String> without)
+            implements HeldOutMemory.Key<double[]> {
+        @Override
+        public int doublesIn(double[] losses) {
+            return losses.length;
+        }
+    }
 
     private final ClusterNode node;
     private final Store store;
@@ -137,10 +144,10 @@ public final class ClusterValidator implements Validator {
     private final Drawings drawings;
     private final ScoringNodes jobNodes;
 
-    /** Only a job's own validator remembers anything. */
-    private final Cache<Labelled, Labels> knownLabels;
+    private final HeldOutMemory memory;
 
-    private final Cache<Scored, double[]> knownLosses;
+    /** Each job has a validator of its own, which scores afresh, and so finds out if a version has been lost since another did. */
+    private final Object job = new Object();
 
     public ClusterValidator(ClusterNode node, Store store, Scorers scorers, ClusterFeeds feeds) {
         this.node = node;
@@ -151,8 +158,7 @@ public final class ClusterValidator implements Validator {
         this.scans = feeds.scans();
         this.drawings = Drawings.NONE;
         this.jobNodes = ScoringNodes.NONE;
-        this.knownLabels = CacheBuilder.newBuilder().maximumSize(0).build();
-        this.knownLosses = CacheBuilder.newBuilder().maximumSize(0).build();
+        this.memory = new HeldOutMemory(Runtime.getRuntime().maxMemory());
         this.dealer = new CheckDealer(node.membership());
         node.rpc().handle(SCORE, scoring -> onOwnThreads(() -> scoreHere(scoring)));
     }
@@ -167,14 +173,7 @@ public final class ClusterValidator implements Validator {
         dealer = shared.dealer;
         this.drawings = drawings;
         this.jobNodes = jobNodes;
-        knownLabels = CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .maximumSize(REMEMBERED_MAX)
-                .build();
-        knownLosses = CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .maximumSize(REMEMBERED_MAX)
-                .build();
+        memory = shared.memory;
     }
 
     @Override
@@ -313,25 +312,23 @@ public final class ClusterValidator implements Validator {
     /** Each row's loss, in the order of the files. */
     private double[] losses(Scorers.Subject subject, FileRef rows, Labels labels, List<String> without) {
         Version version = subject.version();
-        var key = new Scored(new Labelled(subject.model(), rows), version.number(), version.fingerprint(), without);
-        double[] losses = knownLosses.getIfPresent(key);
-        if (losses == null) {
+        var key = new Scored(job, subject.model(), rows, version.number(), version.fingerprint(), without);
+        return memory.find(key).orElseGet(() -> {
             Stopwatch took = Stopwatch.createStarted();
-            var order = new ScoringNodes.Order(subject, rows, labels.counts, without);
-            losses = new double[labels.values.length];
+            List<ScoringNodes.Piece> pieces = score(new ScoringNodes.Order(subject, rows, labels.counts, without));
+            double[] losses = new double[labels.values.length];
             int scored = 0;
-            for (ScoringNodes.Piece piece : score(order)) {
+            for (ScoringNodes.Piece piece : pieces) {
                 DoubleBuffer some = ByteBuffer.wrap(piece.losses()).asDoubleBuffer();
                 scored += some.remaining();
                 some.get(losses, piece.first(), some.remaining());
             }
             checkState(scored == losses.length, "%s of %s rows were scored", scored, losses.length);
-            knownLosses.put(key, losses);
             LOG.info(
                     "Version %d of model '%s' scored its held-out rows in %s",
                     version.number(), subject.model().name(), took);
-        }
-        return losses;
+            return memory.keep(key, losses);
+        });
     }
 
     @Override
@@ -358,10 +355,9 @@ public final class ClusterValidator implements Validator {
     }
 
     private Labels labelsOf(Model model, FileRef rows) {
-        var key = new Labelled(model, rows);
-        Labels labels = Optional.ofNullable(knownLabels.getIfPresent(key)).orElseGet(() -> readLabels(model, rows));
-        knownLabels.put(key, labels);
-        return labels;
+        var key = new Labelled(model.inputs().encoding(), rows);
+        return scans.alone(
+                key.toString(), () -> memory.find(key).orElseGet(() -> memory.keep(key, readLabels(model, rows))));
     }
 
     private Labels readLabels(Model model, FileRef rows) {
