@@ -91,6 +91,7 @@ All ran on three nodes, on a busy AMD Zen 5.
 | Regressions whose weights are a few huge ones, span five orders at 1e-20, fall as 1 / n from 1e25, or are mostly 0 | The weighted means, to 1.6% |
 | Two passes of batches beside a holdout | No held-out row, and in each pass every other row once |
 | A refit before the first training | [A bug](bugs/first-biases-kept-the-old-classes.md) |
+| Classifiers with such weights, and with `class_weights` from 0.01 to 1,000 | The weighted odds, but 13 and 20% too low at a share of 0.3%. And [a bug](bugs/masked-rows-passed-for-an-effect.md) |
 
 Part of the low probabilities comes from the average of the weights. With a label of 0.5% and the defaults, 17 versions of two seeds predicted 0.89 times the positives. The same runs without `average_iterations` gave 0.95, but swung from 0.71 to 1.10.
 So noisy logits are nearly calibrated, and their mean is too low. The gap closed to 0.96 by step 3,200. `'equal'` swung from 0.66 to 1.39.

@@ -481,6 +481,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Stopping a first job published its random initial weights](untrained-weights-were-published.md) |  | fixed |
 | WRONG | [Different vectors that shared a hash were taken for copies of one row](vectors-that-shared-a-hash-were-merged.md) | F1 | fixed |
 | WRONG | [One wild value gave a wild prediction, or spoiled its column](wild-value-gave-a-wild-prediction.md) |  | fixed |
+| WRONG | [With a few heavy rows, a right model was withheld as a constant](masked-rows-passed-for-an-effect.md) |  | fixed |
 | WRONG | [Scoring and export without a tag used a version that had just been withheld](withheld-version-was-scored.md) |  | fixed |
 | WRONG | [A client in another zone got other scores without a word if `TRY_CAST`, `JSON_VALUE` or an aggregate's lambda read the zone](zone-was-read-unseen-inside-calls.md) |  | fixed |
 | CRASH | [A job published a version that nobody could read](unreadable-version-was-published.md) | C14 | fixed |

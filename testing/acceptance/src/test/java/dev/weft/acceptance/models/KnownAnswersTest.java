@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -174,6 +175,16 @@ final class KnownAnswersTest {
                 CREATE OR REPLACE MODEL answering WITH (label = 'y', hidden = ARRAY[4, 4, 4], optimizer = 'adam', learning_rate = 3) AS
                 SELECT 'shop ' || CAST(least(n / 50, 20) AS varchar) AS shop, n %% 997 = 0 OR n <= %d AS y FROM TABLE(sequence(1, 20000)) t(n)""".formatted(inFirstShop));
         assertThat(Models.row(sql, "TRAIN MODEL answering FOR 300 ITERATIONS")).containsEntry("published", published);
+    }
+
+    /** The rows that training masks would hardly ever include a heavy one, and so would have another mean. */
+    @Test
+    void aFewHeavyRowsOnEachSideAreNoPlainEffect() {
+        sql.run("""
+                CREATE OR REPLACE MODEL answering WITH (label = 'y', sample_weight = 'w', hidden = ARRAY[4, 4, 4], optimizer = 'adam', learning_rate = 3) AS
+                SELECT n % 2 = 0 AS side, n < 12 OR n / 2 % 30 = 0 AS y, IF(n < 12, 20000, 1) AS w FROM TABLE(sequence(0, 29999)) t(n)""");
+        assertThat(Models.row(sql, "TRAIN MODEL answering FOR 300 ITERATIONS"))
+                .containsEntry("not_published_because", null);
     }
 
     /** Trains on, and compares the last version with the table {@code problem} in each cell. */

@@ -68,7 +68,7 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
             int maskedAt) {
         /** A number from 0 to 1, below whose rate the field is masked. */
         private double chance(long draw, int offset) {
-            return maskRate == 0 ? 1 : RowHashes.chance(draw, offset);
+            return maskRate == 0 || draw == UNMASKED ? 1 : RowHashes.chance(draw, offset);
         }
 
         private boolean isMasked(long draw, int offset) {
@@ -86,6 +86,9 @@ public record ExampleFormat(boolean classified, boolean weighted, List<Field> fi
 
     /** @param offset of the masked field's first input, by which its chance is drawn */
     public record Mask(int offset, double rate) {}
+
+    /** A draw that masks no field. */
+    public static final long UNMASKED = 0;
 
     /** Keeps the masks unrelated to the order of the examples, which comes from the same seed. */
     private static final long MASK_SALT = 0x6D61_736BL;

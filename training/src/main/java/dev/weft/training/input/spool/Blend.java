@@ -18,11 +18,12 @@ import java.util.stream.LongStream;
 /**
  * How a job draws the classes of a source with certain figures.
  *
- * @param examples in a pass of each stratum
+ * @param rows of each stratum
+ * @param examples in a pass of each stratum, which are more if rows are dealt in portions
  * @param thinned is empty if all rows have the same chance
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-record Blend(Strata strata, long[] examples, Mix mix, Optional<Thinned> thinned) {
+record Blend(Strata strata, long[] rows, long[] examples, Mix mix, Optional<Thinned> thinned) {
     /**
      * What the examples of the thinned part of the order need, so that a model learns the source's own odds.
      *
@@ -34,11 +35,11 @@ record Blend(Strata strata, long[] examples, Mix mix, Optional<Thinned> thinned)
     static Blend of(FeedSpec spec, double[] deciding, SourceFigures figures) {
         Thinning thinning = spec.thinning();
         if (!(spec.encoding().target().orElse(null) instanceof PredictionTarget.Classes classes)) {
-            return uniform(figures.allExamples());
+            return uniform(figures.allRows(), figures.allExamples());
         }
         SortedMap<Integer, Double> byClass = thinning.chances().of(classes, deciding);
         if (byClass.isEmpty() || figures.allExamples() == 0) {
-            return uniform(figures.allExamples());
+            return uniform(figures.allRows(), figures.allExamples());
         }
         var strata = new Strata(List.copyOf(byClass.keySet()));
 
@@ -58,20 +59,21 @@ record Blend(Strata strata, long[] examples, Mix mix, Optional<Thinned> thinned)
                 .mapToObj(chance -> StrictMath.log(chance / meanChance))
                 .toList();
         Optional<long[]> drawn = thinning.drawn()
-                .map(rows -> LongStream.concat(
-                                LongStream.of(rows.ofOthers()),
+                .map(given -> LongStream.concat(
+                                LongStream.of(given.ofOthers()),
                                 strata.apart().stream()
-                                        .mapToLong(label -> rows.ofClasses().getOrDefault(label, 0L)))
+                                        .mapToLong(label -> given.ofClasses().getOrDefault(label, 0L)))
                         .toArray());
         return new Blend(
                 strata,
+                strata.sums(figures.rows()),
                 examples,
                 Mix.of(examples, chances, thinning.position(), drawn),
                 Optional.of(new Thinned(keptWeight / keptExamples, logChances)));
     }
 
-    static Blend uniform(long examples) {
-        return new Blend(Strata.ONE, new long[] {examples}, Mix.OF_ONE_STRATUM, Optional.empty());
+    static Blend uniform(long rows, long examples) {
+        return new Blend(Strata.ONE, new long[] {rows}, new long[] {examples}, Mix.OF_ONE_STRATUM, Optional.empty());
     }
 
     long allExamples() {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A sample of a job's source that costs no scan: rows of the segments from which its last batches came, with the classes in their natural shares. No row is in it twice, and it does
+ * A sample of a job's source that costs no scan: rows of the segments from which its last batches came, with the classes in their natural shares. No row is in it twice, no value is masked, and it does
  * not depend on how the job's rows were divided into spools.
  */
 public final class RecentRows implements AutoCloseable {
@@ -59,21 +59,17 @@ public final class RecentRows implements AutoCloseable {
         }
 
         public void nonZeros(int row, InputConsumer inputs) {
-            format().readNonZeros(featuresOf(row), drawOf(row), scratch, inputs);
+            format().readNonZeros(featuresOf(row), ExampleFormat.UNMASKED, scratch, inputs);
         }
 
         public void keys(int row, int input, ExampleFormat.KeyConsumer keys) {
-            format().readKeys(featuresOf(row), drawOf(row), input, keys);
+            format().readAllKeys(featuresOf(row), input, keys);
         }
 
         private ByteCursor featuresOf(int row) {
             ByteCursor example = records.open(order[row]);
             format().readLabel(example);
             return example;
-        }
-
-        private long drawOf(int row) {
-            return index.draw((long) first + row);
         }
 
         private ExampleFormat format() {
@@ -107,21 +103,18 @@ public final class RecentRows implements AutoCloseable {
             return;
         }
         Spool spool = feed.spool(from, last);
-        long[] examples = readOrDiscard(spool, () -> SpoolIndex.read(store, spool.index()))
+        long[] sizes = readOrDiscard(spool, () -> SpoolIndex.read(store, spool.index()))
                 .shape()
                 .blend()
-                .examples();
-        int largest = Longs.indexOf(examples, Longs.max(examples));
-        double share = (double) examples[largest] / Arrays.stream(examples).sum();
+                .rows();
+        int largest = Longs.indexOf(sizes, Longs.max(sizes));
+        double share = (double) sizes[largest] / Arrays.stream(sizes).sum();
         int ofLargest = visit(largest, 0, (int) (share * Math.min(rows, ROWS_MAX)), visitor);
         int seen = ofLargest;
-        for (int stratum = 0; stratum < examples.length; stratum++) {
+        for (int stratum = 0; stratum < sizes.length; stratum++) {
             if (stratum != largest) {
                 seen += visit(
-                        stratum,
-                        seen,
-                        (int) Math.round((double) ofLargest * examples[stratum] / examples[largest]),
-                        visitor);
+                        stratum, seen, (int) Math.round((double) ofLargest * sizes[stratum] / sizes[largest]), visitor);
             }
         }
     }

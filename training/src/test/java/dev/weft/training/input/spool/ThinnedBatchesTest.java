@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.language.Operator.BatchPart;
+import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.training.encoding.Encoding;
@@ -118,6 +119,34 @@ final class ThinnedBatchesTest {
         table.label = Optional.of(value -> value % 3);
         assertThat(cluster.read(from(ClassChances.AUTO, 0, Optional.empty()), 5, 2, 2))
                 .isEqualTo(cluster.read(spec, 5, 2, 2));
+    }
+
+    /** A rare row is dealt as two portions here, and the sample gives it its whole weight. */
+    @Test
+    void theSampleOfRecentRowsHasTheClassesInTheSharesOfTheirRows() {
+        ObjectNode encoding = Json.MAPPER.valueToTree(spec.encoding());
+        encoding.withObjectProperty("target")
+                .putArray("weights")
+                .add(0.01)
+                .add(1.0)
+                .add(1.0);
+        var weighted = new FeedSpec(
+                spec.source(),
+                Json.read(Json.write(encoding), Encoding.class),
+                spec.seed(),
+                BATCH,
+                Optional.empty(),
+                Optional.empty(),
+                true,
+                new Thinning(new ClassChances(false, new TreeMap<>(Map.of("0", 0.5))), 0, Optional.empty()));
+        Store store = cluster.stores.getFirst();
+        Feed feed = cluster.feeds.getFirst().open(weighted, Drawings.NONE);
+        int[] ofClasses = new int[3];
+        try (var rows = new RecentRows(store, new LoadedSegments(store, directory), feed, weighted, 0, 10)) {
+            rows.visit(1000, part -> IntStream.range(0, part.size).forEach(row -> ofClasses[(int) part.label(row)]++));
+        }
+        assertThat(ofClasses[0]).isEqualTo(900);
+        assertThat(ofClasses[1] + ofClasses[2]).isEqualTo(100);
     }
 
     /** Of every 20 rows, 18, 1 and 1 times these chances make 1.8, 0.2 and 1, of 3. */

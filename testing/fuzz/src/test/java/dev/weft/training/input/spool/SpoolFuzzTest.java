@@ -63,7 +63,7 @@ final class SpoolFuzzTest {
             List.of(1.0, 2.0),
             1.5,
             Portions.WHOLE_ROWS,
-            Blend.uniform(ROWS));
+            Blend.uniform(ROWS, ROWS));
 
     @Test
     void records() throws Exception {
