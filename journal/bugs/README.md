@@ -462,6 +462,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Rows changed sides, and derived features their meaning, when a column got another type](rows-change-sides-when-a-text-loses-its-spelling.md) |  | fixed |
 | WRONG | [Held-out rows changed sides when a column got another type](rows-changed-sides-with-a-type.md) | S1, T5 | fixed |
 | WRONG | [A job's counts left out the rows that a condition held out](rows-held-out-by-a-condition-were-not-counted.md) | T9 | fixed |
+| WRONG | [A sample of ids hid skipped rows from a strict `max_skipped_share`](sample-hid-skipped-rows-from-a-strict-limit.md) |  | fixed |
+| WRONG | [A class that the fit's sample lacked started as a common one](sample-left-a-rare-class-without-a-size.md) |  | fixed |
+| WRONG | [A fit to a sample took its keys for all that the source has](sample-undercounted-keys.md) |  | fixed |
 | WRONG | [The scans of one job broke a source's ties differently, and training lost rows](scans-of-a-source-broke-ties-differently.md) |  | fixed |
 | WRONG | [Scoring took another type, and encoded it differently](scoring-encoded-another-type-differently.md) |  | fixed |
 | WRONG | [Four or more different absurd labels were trained on](several-absurd-labels-were-trained-on.md) |  | fixed |
@@ -492,6 +495,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`training_batch` refused the iterations that followed the last kept version of their run](batches-after-a-runs-last-kept-version-are-forgotten.md) |  | fixed |
 | PROMISE | [training_batch failed for an id that is a precise timestamp](batches-of-precise-timestamps-could-not-be-listed.md) |  | fixed |
 | PROMISE | [Cancelling one `predict` failed other users' queries on that version](cancelled-predict-failed-other-users.md) | J6 | fixed |
+| PROMISE | [One id with many readings failed the jobs of a source that groups them](busy-id-failed-a-grouped-source.md) |  | fixed |
 | PROMISE | [A clone of a version that was out of reach did not say that it can be retried](clone-of-a-version-out-of-reach-gave-no-advice.md) |  | fixed |
 | PROMISE | [A clone stopped early somewhere else than its original](clone-stopped-elsewhere.md) | C6 | fixed |
 | PROMISE | [A model with rows that repeat and a column named `$hash` could not be trained](column-named-hash-stopped-the-numbering-of-copies.md) |  | fixed |

@@ -8,6 +8,7 @@ import java.util.Optional;
  *
  * @param source without the rows that a holdout's condition picks
  * @param marked the source with those rows, and with a column that marks them
+ * @param skippedShareMax the least share of skipped rows that the counts must show, if the user has set one
  * @param inPortions whether a heavy row is dealt as several lighter ones. That suits only a program whose loss is a weighted mean
  */
 public record FeedSpec(
@@ -18,7 +19,8 @@ public record FeedSpec(
         Optional<SourceQuery> marked,
         Optional<HeldOutSample> heldOut,
         boolean inPortions,
-        Thinning thinning) {
+        Thinning thinning,
+        Optional<Double> skippedShareMax) {
     public FeedSpec(FrozenQuery source, Encoding encoding, long seed, int batchSize) {
         this(
                 source,
@@ -28,7 +30,8 @@ public record FeedSpec(
                 Optional.empty(),
                 Optional.empty(),
                 encoding.sampleWeight().isPresent(),
-                Thinning.NONE);
+                Thinning.NONE,
+                Optional.empty());
     }
 
     /** The same order for models that start from nothing, in batches of one row. */
@@ -41,6 +44,7 @@ public record FeedSpec(
                 marked,
                 heldOut,
                 inPortions,
-                new Thinning(thinning.chances(), 0, Optional.empty()));
+                new Thinning(thinning.chances(), 0, Optional.empty()),
+                skippedShareMax);
     }
 }

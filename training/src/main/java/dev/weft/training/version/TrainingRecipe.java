@@ -62,7 +62,8 @@ public record TrainingRecipe(
                         .map(checks -> HeldOutSample.of(
                                 model.definition().heldOutSource(), encoding, checks.rowsToDraw(options.batchSize()))),
                 options.weighsRows() && model.program().reads(BatchPart.RELATIVE_WEIGHTS),
-                new Thinning(options.classChances(), Math.max(0, after) * options.batchSize(), drawn));
+                new Thinning(options.classChances(), Math.max(0, after) * options.batchSize(), drawn),
+                options.publishing().skippedShareMax());
     }
 
     /** What a record of the recipe must keep alive. */

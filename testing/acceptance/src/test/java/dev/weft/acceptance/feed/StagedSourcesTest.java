@@ -111,6 +111,15 @@ final class StagedSourcesTest {
     }
 
     @Test
+    void aClassThatTheSampleLacksStartsAsARareOne() {
+        try (Sql sql = staged.connect()) {
+            create(sql, ", id = 'id') AS SELECT id, x, t, day = 77 AND customer = 2708 AS late FROM shipments" + OF_SHIPMENT);
+            sql.execute("TRAIN MODEL m TO VERSION 1");
+            assertThat(sql.longValue("SELECT count_if(probabilities[1] > 0.95) FROM TABLE(predict(model => 'm', version => 1, input => TABLE(SELECT 0e0 AS x, 44 AS t)))")).isEqualTo(1);
+        }
+    }
+
+    @Test
     void aLabelIsNotComputedForRowsThatTheJoinDrops() {
         String model =
                 ", id = 'id') AS SELECT id, x, t, CAST(code AS integer) > 1 AS late FROM shipments" + OF_SHIPMENT;
@@ -127,6 +136,55 @@ final class StagedSourcesTest {
             assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("share a few ids");
             assertThat(sql.rows("ALTER MODEL m REFIT").toString()).doesNotContain("estimated from a sample");
             sql.execute("TRAIN MODEL m TO VERSION 1");
+        }
+    }
+
+    @Test
+    void anIdWithManyReadingsIsNotSharedOnceTheyAreGrouped() {
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE pings AS SELECT * FROM readings WHERE id IS NOT NULL");
+            assertThat(create(
+                                    sql,
+                                    ", id = 'id') AS SELECT id, avg(t) AS t, max(day) > 60 AS late FROM pings GROUP BY id")
+                            .toString())
+                    .contains("estimated from a sample");
+            sql.execute("INSERT INTO pings SELECT 'chatty', day, t FROM readings WHERE t < 20");
+            sql.execute("TRAIN MODEL m TO VERSION 1");
+        }
+    }
+
+    @Test
+    void aStrictLimitOnSkippedRowsSeesOneThatNoSampleHas() {
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE claims AS SELECT id, x, IF(late, 'yes', 'no') AS late FROM shipments");
+            assertThat(create(
+                                    sql,
+                                    ", id = 'id', max_skipped_share = 0) AS SELECT id, x, t, late FROM claims LEFT"
+                                            + OF_SHIPMENT)
+                            .toString())
+                    .contains("estimated from a sample");
+            sql.execute("INSERT INTO claims VALUES ('new', 0, 'odd')");
+            sql.execute("TRAIN MODEL m TO VERSION 1");
+            List<Object> job = sql.rows(
+                            "SELECT source_rows, unknown_labels, not_published_because FROM system.jobs ORDER BY job_id DESC LIMIT 1")
+                    .getFirst();
+            assertThat(job.subList(0, 2)).containsExactly(12_001L, 1L);
+            assertThat((String) job.getLast()).contains("whose class the model lacks");
+        }
+    }
+
+    /** The sample has one in 16 of the rows, and so lacks most of the 2,000 keys. */
+    @Test
+    void keysAreCountedForTheWholeSource() {
+        try (Sql sql = staged.connect()) {
+            String report = create(
+                            sql,
+                            ", id = 'id', embed = ARRAY['depot']) AS SELECT id, from_big_endian_64(xxhash64(to_ieee754_64(x))) % 1000 AS depot, t, late FROM shipments LEFT"
+                                    + OF_SHIPMENT)
+                    .toString();
+            assertThat(report).contains("estimated from a sample").doesNotContain("Nearly every key");
+            assertThat(Long.parseLong(report.replaceAll("(?s).*of about (\\d+) keys.*", "$1")))
+                    .isBetween(1400L, 2800L);
         }
     }
 

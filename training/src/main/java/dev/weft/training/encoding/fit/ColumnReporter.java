@@ -158,7 +158,7 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
         if (feature instanceof Feature.Embedded embedded
                 && embedded.keyType() != KeyType.WORDS
                 && keys >= KEYS_MIN
-                && keys > UNIQUE_SHARE_MAX * summary.keys().total()) {
+                && keys > UNIQUE_SHARE_MAX * summary.keys().totalInSource()) {
             return Optional.of(
                     "Nearly every key occurs only once, so the model can only memorise them; leave it out, or make it the id");
         }

@@ -10,12 +10,18 @@ final class DistinctCount {
     private static final int INDEX_BITS = 10;
     private static final int REGISTERS = 1 << INDEX_BITS;
 
+    /** Twice the standard error. Fewer repeats than this share cannot be told from none. */
+    private static final double ERROR_MAX = 0.065;
+
     /** HyperLogLog's registers. There are none until the first key. */
     @JsonProperty
     private byte[] registers = {};
 
     @JsonProperty
     private long total;
+
+    /** For how many of the source's rows each of those stands whose keys are added. It does not travel. */
+    private long oneIn = 1;
 
     /** @param key a hash */
     void add(long key) {
@@ -25,6 +31,7 @@ final class DistinctCount {
 
     void add(DistinctCount other) {
         total += other.total;
+        oneIn = Math.max(oneIn, other.oneIn);
         for (int index = 0; index < other.registers.length; index++) {
             raise(index, other.registers[index]);
         }
@@ -35,7 +42,38 @@ final class DistinctCount {
         return total;
     }
 
+    /** Takes the keys for those of a sample, so that the estimates are of its whole source. */
+    void standFor(long rows) {
+        oneIn = rows;
+    }
+
+    /** How many keys the source has, with their repeats. */
+    long totalInSource() {
+        return total * oneIn;
+    }
+
+    /** A sample is taken to come from keys that are all equally common. Uneven ones have more, but never fewer. */
     long estimate() {
+        long seen = amongThoseAdded();
+        if (oneIn == 1 || seen >= (1 - ERROR_MAX) * total) {
+            return seen * oneIn;
+        }
+        double fewest = (double) seen;
+        double most = (double) seen * oneIn;
+        while (most - fewest > 0.5) {
+            double keys = (fewest + most) / 2;
+            // The chance that the sample has none of a key's rows.
+            double missed = StrictMath.pow(1 - 1.0 / oneIn, totalInSource() / keys);
+            if (keys * (1 - missed) < seen) {
+                fewest = keys;
+            } else {
+                most = keys;
+            }
+        }
+        return Math.round(fewest);
+    }
+
+    private long amongThoseAdded() {
         double sum = 0;
         int empty = 0;
         for (byte register : registers) {

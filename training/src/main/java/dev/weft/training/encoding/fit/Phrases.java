@@ -50,7 +50,7 @@ final class Phrases {
 
     /** A text that often repeats is learned well as one key, and one that does not can be learned only by its words. */
     boolean areFreeText(DistinctCount keys) {
-        double repeats = Math.max(1, (double) keys.total() / Math.max(1, keys.estimate()));
+        double repeats = Math.max(1, (double) keys.totalInSource() / Math.max(1, keys.estimate()));
         return hashes.length == SAMPLED
                 && (keys.estimate() > InputOptions.CATEGORIES_DEFAULT || repeats < 2)
                 && Arrays.stream(words).average().orElseThrow() >= WORDS_MIN * (1 + StrictMath.log10(repeats));

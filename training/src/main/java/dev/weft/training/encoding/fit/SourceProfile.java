@@ -330,6 +330,11 @@ public final class SourceProfile {
         return summaries.get(column);
     }
 
+    void standFor(long oneIn) {
+        summaries.forEach(summary -> summary.keys().standFor(oneIn));
+        crosses.forEach(combinations -> combinations.standFor(oneIn));
+    }
+
     long combinationsOf(int cross) {
         return crosses.get(cross).estimate();
     }

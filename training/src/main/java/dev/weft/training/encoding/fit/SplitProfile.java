@@ -143,6 +143,12 @@ public record SplitProfile(SourceProfile trained, SourceProfile heldOut, AlikeRo
                         : Maps.transformValues(labels().counts().orElseThrow(), rows -> rows * times));
     }
 
+    /** Has the keys counted for a source with so many rows for each of these. */
+    public void standFor(long oneIn) {
+        trained.standFor(oneIn);
+        heldOut.standFor(oneIn);
+    }
+
     public boolean hasNullIds() {
         return trained.summary(trained.roles().id()).coverage().nulls() > 0;
     }

@@ -74,12 +74,12 @@ final class ValueCounts {
         }
     }
 
-    /** Adds another's values with counts of 0. */
+    /** Adds another's values as if each had been seen once. With none, a class would be left out of the thinning and the starting biases. */
     void addValuesOf(ValueCounts other) {
         if (other.overflowed()) {
             counts = null;
         } else {
-            other.counts.keySet().forEach(value -> tally(value, 0));
+            other.counts.keySet().forEach(value -> add(value, 1));
         }
     }
 

@@ -29,12 +29,14 @@ public final class DrawById {
     /** A huge source has larger pilots, since a window is found by its size. */
     private static final int PILOT_BITS_MAX = 12;
 
+    /** A pilot tells a share of the rows to within a fifth of this. */
+    private static final double SHARE_SHOWN_BY_A_PILOT = 0.01;
+
     private final Encoding encoding;
     private final Encoding.IdSample sample;
     private final Optional<PredictionTarget.Classes> classes;
     private final long[] fittedRows;
     private final IdRange[] pilots;
-    private final IdRange ofAllRows;
 
     private DrawById(Encoding encoding, Encoding.IdSample sample) {
         this.encoding = encoding;
@@ -47,7 +49,6 @@ public final class DrawById {
                         .toArray())
                 .orElse(new long[] {encoding.rows()});
         pilots = Arrays.stream(fittedRows).mapToObj(DrawById::pilotOf).toArray(IdRange[]::new);
-        ofAllRows = pilotOf(encoding.rows());
     }
 
     public static Optional<DrawById> of(Encoding encoding) {
@@ -63,9 +64,11 @@ public final class DrawById {
         return pilots[label].contains(id) ? pilots[label].oneIn() : 0;
     }
 
-    /** The rows in which a job looks for missing labels, unknown values and drift. */
-    IdRange ofAllRows() {
-        return ofAllRows;
+    /** The rows in which a job looks for missing labels, unknown values and drift. A limit that is half as high takes four times as many, and one of 0 takes all. */
+    public static IdRange countedIn(Encoding encoding, Optional<Double> skippedShareMax) {
+        double strictness = Math.min(1, skippedShareMax.orElse(1.0) / SHARE_SHOWN_BY_A_PILOT);
+        long rows = Math.min(encoding.rows(), (long) PILOT_ROWS << PILOT_BITS_MAX);
+        return encoding.isDrawnById() ? pilotOf((long) (rows * strictness * strictness)) : IdRange.sample(0);
     }
 
     /** The sample to which the encoding was fitted. */
@@ -87,8 +90,8 @@ public final class DrawById {
                 || !draw.heldOut().stream().allMatch(SourceScan.Hold.class::isInstance)) {
             return Optional.empty();
         }
-        List<Band> bands = new ArrayList<>(List.of(Band.of(ofAllRows)));
-        bands.addAll(byClass(Side.BOTH, label -> pilots[label]));
+        List<Band> bands = new ArrayList<>(byClass(Side.BOTH, label -> pilots[label]));
+        draw.counted().map(Band::of).ifPresent(bands::add);
         if (!examples.windows().isEmpty()) {
             List<IdRange> ofStrata =
                     examples.windows().stream().map(Window::ids).toList();

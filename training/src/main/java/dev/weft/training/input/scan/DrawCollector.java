@@ -80,8 +80,9 @@ final class DrawCollector implements KeptCollector {
         @Override
         public void add(RowPage read) {
             DrawnPage page = reader.read(read);
-            if (draw.counting()) {
-                UnaryOperator<int[]> counted = pilots.map(own -> own.ofAllRows().among(reader.idsOf(page.rows())))
+            if (draw.counted().isPresent()) {
+                UnaryOperator<int[]> counted = pilots.map(
+                                _ -> draw.counted().get().among(reader.idsOf(page.rows())))
                         .orElse(all -> all);
                 counter.add(page.rows(), counted.apply(reader.examples.rowsWithWeight(page.rows())));
                 meter.add(page.rows(), counted.apply(page.usable()));

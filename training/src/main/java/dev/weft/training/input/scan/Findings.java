@@ -4,6 +4,7 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.drift.DriftMeter;
 import dev.weft.training.encoding.drift.DriftSums;
+import dev.weft.training.input.order.IdRange;
 
 /** How well some rows fit an encoding. Those of any parts of a source add up to the same whole. */
 public record Findings(RowCounts counts, DriftSums drift) {
@@ -13,10 +14,7 @@ public record Findings(RowCounts counts, DriftSums drift) {
         return new Findings(counts.plus(other.counts), drift.plus(other.drift));
     }
 
-    public RowCounts ofWholeSource(Encoding encoding) {
-        return counts.times(DrawById.of(encoding)
-                        .map(pilots -> pilots.ofAllRows().oneIn())
-                        .orElse(1L))
-                .withDrifted(DriftMeter.driftedColumns(encoding, drift));
+    public RowCounts ofWholeSource(Encoding encoding, IdRange counted) {
+        return counts.times(counted.oneIn()).withDrifted(DriftMeter.driftedColumns(encoding, drift));
     }
 }

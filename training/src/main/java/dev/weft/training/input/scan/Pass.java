@@ -79,7 +79,7 @@ public final class Pass implements AutoCloseable {
                 SourceScan.Examples.NONE,
                 heldOut,
                 encoding.isDrawnById() ? 0 : Bucketing.bucketsOfHashes((long) (encoding.rows() * growth)),
-                false);
+                Optional.empty());
         try (Pass pass = over(scans, source, draw);
                 OpenLease open = scans.store().openScratchLease("The repeated rows of a source")) {
             pass.countCopies();

@@ -124,7 +124,7 @@ public record SourceScan(String id, String gateway, Task task) {
      * The first scan of a {@link Pass}. It takes every row for a first copy, counts it, and spools it or hands it on as held out.
      *
      * @param hashBuckets among how many buckets the hashes of the rows are kept, or 0 if they are not needed
-     * @param counting whether it also counts the rows and values that do not fit the encoding
+     * @param counted is present if it also counts the rows and values that do not fit the encoding, among those with these ids
      */
     public record Draw(
             Encoding encoding,
@@ -132,13 +132,13 @@ public record SourceScan(String id, String gateway, Task task) {
             Examples examples,
             Optional<OfHeldOut> heldOut,
             int hashBuckets,
-            boolean counting)
+            Optional<IdRange> counted)
             implements Task {
         /** A draw counts as few rows up to one in this many. With a larger share, nearly every page has one of them. */
         private static final int FEW_IS_ONE_IN = 8;
 
         Draw with(OfHeldOut other) {
-            return new Draw(encoding, split, examples, Optional.of(other), hashBuckets, counting);
+            return new Draw(encoding, split, examples, Optional.of(other), hashBuckets, counted);
         }
 
         @Override

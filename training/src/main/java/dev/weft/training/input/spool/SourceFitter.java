@@ -142,6 +142,8 @@ final class SourceFitter {
                 .mapToInt(Member::cores)
                 .sum();
         sample.ifPresent(_ -> findOtherClasses(profile));
+        long oneIn = sample.map(IdRange::oneIn).orElse(1L);
+        profile.standFor(oneIn);
         var fitter = new EncodingFitter(
                 profile,
                 options,
@@ -154,7 +156,6 @@ final class SourceFitter {
         Encoding split =
                 holdout.map(share -> profile.alike().split(found, share)).orElse(found);
         RowCounts leftOut = profile.leftOut().counts();
-        long oneIn = sample.map(IdRange::oneIn).orElse(1L);
         var fitted = new Fitted(
                 sample.isEmpty()
                         ? split

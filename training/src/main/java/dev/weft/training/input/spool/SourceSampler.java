@@ -8,6 +8,7 @@ import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.Bucketing;
+import dev.weft.training.input.scan.DrawById;
 import dev.weft.training.input.scan.DrawCounts;
 import dev.weft.training.input.scan.DrawResult;
 import dev.weft.training.input.scan.KeyCounts;
@@ -134,7 +135,7 @@ final class SourceSampler {
     private Optional<SourceScan.Draw> begun(ScanRunner scans) {
         return scans.begun().stream()
                 .flatMap(task -> task instanceof SourceScan.Draw draw ? Stream.of(draw) : Stream.empty())
-                .filter(draw -> draw.counting() || counts.isPresent())
+                .filter(draw -> draw.counted().isPresent() || counts.isPresent())
                 .findFirst();
     }
 
@@ -155,7 +156,8 @@ final class SourceSampler {
                 !spec.encoding().isDrawnById() && (heldOut.isPresent() || (copiesMatter && !rowsAllDiffer))
                         ? Bucketing.bucketsOfHashes(rows())
                         : 0,
-                counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE);
+                Optional.of(DrawById.countedIn(spec.encoding(), spec.skippedShareMax()))
+                        .filter(_ -> counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE));
     }
 
     private Optional<SpoolIndex> attempt(ScanRunner scans, SourceScan.Draw draw, Request request) {
@@ -174,9 +176,9 @@ final class SourceSampler {
             boolean allDiffer = pass.countCopies();
             boolean guessed = !counted;
             learn(SourceFigures.of(found, spec.encoding(), portions));
-            if (draw.counting()) {
+            if (draw.counted().isPresent()) {
                 counts = Optional.of(result.findings()
-                        .ofWholeSource(spec.encoding())
+                        .ofWholeSource(spec.encoding(), draw.counted().get())
                         .withConstantLoss(spec.encoding()
                                 .target()
                                 .flatMap(target -> result.labels()

@@ -85,7 +85,8 @@ final class FeedCluster implements AutoCloseable {
                 spec.marked(),
                 spec.heldOut(),
                 spec.inPortions(),
-                thinning);
+                thinning,
+                spec.skippedShareMax());
     }
 
     /** Reads batches as one job would, which asks for so many iterations at a time. */

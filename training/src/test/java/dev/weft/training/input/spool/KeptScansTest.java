@@ -151,7 +151,8 @@ final class KeptScansTest implements Drawings {
                 Optional.empty(),
                 sample,
                 false,
-                new Thinning(ClassChances.AUTO, 0, Optional.empty()));
+                new Thinning(ClassChances.AUTO, 0, Optional.empty()),
+                Optional.empty());
         int[] quiet = cluster.read(spec, 300, 1, 1);
         List<Double> alone = heldOut(split, gateway().scans());
         failEveryThirdQuery();

@@ -24,6 +24,10 @@ record PlanCut(SourceScan.Task task, Function<Outline, Step> step) implements St
                     Json.write(scan),
                     outline.branches().get(stage.branch()).types(),
                     stage.choice().map(outline.choices()::get).map(choice -> columnsOf(choice, scan.task())),
+                    stage.choice()
+                            .map(outline.choices()::get)
+                            .filter(choice -> !choice.merged())
+                            .isPresent(),
                     stage.partition().isPresent() ? plan.buckets() : 1,
                     plan.buckets(),
                     stage.linksFrom().size());

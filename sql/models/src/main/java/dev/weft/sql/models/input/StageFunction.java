@@ -50,11 +50,18 @@ public final class StageFunction extends TableFunction<StageFunction.Handle> {
     /**
      * @param scan as JSON
      * @param types of the branch's own columns, which {@link dev.weft.sql.spi.query.Staging.Write} says what follows
+     * @param countsIds whether an id that many of its rows share would be as common in the source
      * @param buckets is 1 unless there is a key to partition by
      * @param firstNote the slot for the first link's keys
      */
     public record Write(
-            String scan, List<Type> types, Optional<InputColumns> choosing, int buckets, int firstNote, int links)
+            String scan,
+            List<Type> types,
+            Optional<InputColumns> choosing,
+            boolean countsIds,
+            int buckets,
+            int firstNote,
+            int links)
             implements Handle {}
 
     /** The gateway finds the files by the scan's id, since a handle goes to every node. */

@@ -76,7 +76,8 @@ record StagePlanner(Outline outline, double heldBytes, double heldBytesMax, int 
         return positionOfLeast(
                         outline.choices(),
                         Comparator.comparingDouble(share)
-                                .thenComparingDouble(choice -> bytesOf(List.of(choice.branch()))))
+                                .thenComparingDouble(choice ->
+                                        outline.branches().get(choice.branch()).tableRows()))
                 .filter(best -> FIXED_BUCKETS < 0
                         ? share.applyAsDouble(outline.choices().get(best)) <= CHOSEN_SHARE_MAX
                         : FIXED_BUCKETS > 0)

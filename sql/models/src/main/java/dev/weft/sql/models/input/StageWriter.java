@@ -103,7 +103,7 @@ final class StageWriter implements TableFunctionDataProcessor {
                 IntStream.range(handle.types().size(), partitionChannel).toArray()));
         long[] ids = wanted.idsOf(rows);
         for (int row = 0; row < ids.length; row++) {
-            if (!rows.column(0).isNull(row)) {
+            if (handle.countsIds() && !rows.column(0).isNull(row)) {
                 spread.add(ids[row]);
             }
         }

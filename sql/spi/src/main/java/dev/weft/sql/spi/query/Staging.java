@@ -38,8 +38,9 @@ public interface Staging {
      *
      * @param known the positions of those among the choosing columns. Where one cannot be computed, it is NULL
      * @param grouped whether the source groups its rows, or has a window over them
+     * @param merged whether it keeps only a few rows for each id, however many the branch has
      */
-    record Choice(int branch, List<Integer> known, List<Type> types, boolean grouped) {}
+    record Choice(int branch, List<Integer> known, List<Type> types, boolean grouped, boolean merged) {}
 
     /** A row of the second branch changes nothing unless its key is that of a row of the first. */
     record Link(int from, int to) {}

@@ -182,6 +182,16 @@ final class KeyTracer {
                 all -> all.stream().filter(key -> !Twins.occurIn(key.type())).toList());
     }
 
+    /** Whether the node has a single key, and only a few rows for each of its values. */
+    static boolean mergesEachKey(PlanNode node) {
+        return switch (node) {
+            case AggregationNode groups -> groups.getGroupingKeys().size() == 1;
+            case TopNRankingNode best ->
+                best.getPartitionBy().size() == 1 && best.getRankingType() == TopNRankingNode.RankingType.ROW_NUMBER;
+            default -> false;
+        };
+    }
+
     private static boolean reads(Expression key, List<Symbol> columns) {
         return columns.containsAll(SymbolsExtractor.extractUnique(key));
     }

@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Carries out an internal query's {@link Staging}. It runs before any rule that goes by estimates, so all queries of a scan find the same outline. */
 public record StageSources(OpenScopes scopes, PlannerContext planner, StatsCalculator statistics)
@@ -119,7 +120,10 @@ public record StageSources(OpenScopes scopes, PlannerContext planner, StatsCalcu
                                     choice.columns().values().stream()
                                             .map(Expression::type)
                                             .toList(),
-                                    isGrouped(choice.branch())))
+                                    isBelow(
+                                            choice.branch(),
+                                            node -> KeyTracer.keysOf(node).isPresent()),
+                                    isBelow(choice.branch(), KeyTracer::mergesEachKey)))
                             .toList(),
                     outline.links.stream()
                             .map(link -> new Staging.Link(
@@ -164,9 +168,9 @@ public record StageSources(OpenScopes scopes, PlannerContext planner, StatsCalcu
                     .getValue();
         }
 
-        private boolean isGrouped(PlanNode branch) {
+        private boolean isBelow(PlanNode branch, Predicate<PlanNode> kind) {
             return searchFrom(source)
-                    .where(node -> KeyTracer.keysOf(node).isPresent()
+                    .where(node -> kind.test(node)
                             && searchFrom(node).where(branch::equals).matches())
                     .matches();
         }
