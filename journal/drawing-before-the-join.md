@@ -79,6 +79,21 @@ A node that was killed in the midst of the readings, and started again, cost no 
 A profile put 24% of the samples in two accessors, for a key's hash and for NULLs. Going round them gained nothing that these runs could show: a job took 28 to 44 s of processor before, and 30 to 37 s after.
 We have not measured partitioning on large tables, nor what the quotas do to a model's loss.
 
+## What someone who did not write it found
+
+The plan's cuts held, and the faults were all in what a sample stands for.
+
+| Tried | Outcome |
+|---|---|
+| Twenty sources by hand, on a cluster with stages and one without: `LIMIT`, `DISTINCT`, `ROLLUP`, `EXCEPT`, self-joins, groups and windows by other keys, keys cast to numbers, decimals and `CHAR`, views, series | The same fingerprints, held-out losses and counts |
+| 2.4 million shipments on three nodes. The leader was killed as each stage began and as the joins did, and once another node | The quiet job's fingerprint and held-out loss |
+| A model of 45dc9e81, refitted to a sample of one in 16, whose table then grew tenfold | No held-out row was in a batch |
+| A table that shrank tenfold, gained identical rows without ids, or lost a class | The jobs ran, and the last was withheld |
+| `max_skipped_share = 0` | [Ten rows of a new class went unseen](bugs/sample-hid-skipped-rows-from-a-strict-limit.md) |
+| 670,000 customers, embedded | [Counted as a third of that](bugs/sample-undercounted-keys.md) |
+| A label that is true in three rows | [The class started as a common one](bugs/sample-left-a-rare-class-without-a-size.md) |
+| One device with many readings | [The job failed](bugs/busy-id-failed-a-grouped-source.md) |
+
 ## What is left
 
 - A stored model keeps the old order until its next `REFIT`, and so does one that was fitted to under two million rows, or has a `sample_weight`.

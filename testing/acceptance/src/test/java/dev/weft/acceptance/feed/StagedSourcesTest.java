@@ -113,9 +113,15 @@ final class StagedSourcesTest {
     @Test
     void aClassThatTheSampleLacksStartsAsARareOne() {
         try (Sql sql = staged.connect()) {
-            create(sql, ", id = 'id') AS SELECT id, x, t, day = 77 AND customer = 2708 AS late FROM shipments" + OF_SHIPMENT);
+            create(
+                    sql,
+                    ", id = 'id') AS SELECT id, x, t, day = 77 AND customer = 2708 AS late FROM shipments"
+                            + OF_SHIPMENT);
             sql.execute("TRAIN MODEL m TO VERSION 1");
-            assertThat(sql.longValue("SELECT count_if(probabilities[1] > 0.95) FROM TABLE(predict(model => 'm', version => 1, input => TABLE(SELECT 0e0 AS x, 44 AS t)))")).isEqualTo(1);
+            assertThat(
+                            sql.longValue(
+                                    "SELECT count_if(probabilities[1] > 0.95) FROM TABLE(predict(model => 'm', version => 1, input => TABLE(SELECT 0e0 AS x, 44 AS t)))"))
+                    .isEqualTo(1);
         }
     }
 
