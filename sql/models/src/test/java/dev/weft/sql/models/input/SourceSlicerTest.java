@@ -38,8 +38,12 @@ final class SourceSlicerTest {
 
     @Test
     void noSliceTurnsAnOuterJoinIntoAnInnerOne() {
-        assertThat(conditions(250, sql -> estimate(sql, 1000 * share(sql), sql.contains("\"id\" >=") ? 0 : 1)))
-                .containsExactly("source");
+        Function<String, QueryEstimate> estimates =
+                sql -> estimate(sql, 1000 * share(sql), sql.contains("\"id\" >=") ? 0 : 1);
+        assertThat(conditions(250, estimates)).containsExactly("source");
+        assertThat(new SourceSlicer("source", estimates, 250).slices(estimates.apply("source"), 1, true))
+                .hasSize(4)
+                .allMatch(slice -> slice.query().contains("customer"));
     }
 
     @Test
