@@ -127,7 +127,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                         : Optional.empty(),
                 rpc,
                 incarnations,
-                new PanelCaller(workers, clusterId, whereabouts, incarnations, threads),
+                new PanelCaller(workers, () -> clusterKnownBy(clusterId), whereabouts, incarnations, threads),
                 publisher::offer);
         this.clocks = new GatewayClocks(self, InstantSource.system(), Clock.SYSTEM);
         this.leadership = new Leadership(supervisor, publisher::latest, clocks);
@@ -161,6 +161,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         rpc.handle(Survivors.ACCOUNT, _ -> supervisor.account());
         rpc.handle(GIVE_WAY, supervisor::giveWay);
         rpc.handle(RECOVER, survivors -> supervisor.recover(survivors, Timeline.doubtIn(latest())));
+    }
+
+    /** A gateway that began on an empty disk may lead before it has joined, and vacant seats serve only a caller that names its cluster. */
+    private String clusterKnownBy(Supplier<String> identity) {
+        String own = identity.get();
+        return own.isEmpty() ? publisher.latest().get(CLUSTER_KEY, String.class).orElse("") : own;
     }
 
     @Override

@@ -68,7 +68,7 @@ public final class PanelCaller {
                 worker -> {
                     Enrolment enrolment = worker.getValue();
                     Showing showing = new Showing(
-                            enrolment.token(), enrolment.state().witnessed().last(), confirmed);
+                            clusterId.get(), enrolment.token(), enrolment.state().witnessed().last(), confirmed);
                     return rpc.call(
                             worker.getKey(), WitnessSeat.CATCH_UP, new CatchingUp(enrolment.start(), showing), TIMEOUT);
                 },
@@ -78,14 +78,19 @@ public final class PanelCaller {
 
     /** A promise of term 0 only looks. */
     public Answer promise(Seat seat, long term) {
-        return promise(seat, new Promise(seat.token(), term, List.of()));
+        return promise(seat, term, Promise.NO_BALLOT);
+    }
+
+    /** @param ballot a random number that names the election */
+    public Answer promise(Seat seat, long term, long ballot) {
+        return promise(seat, new Promise(clusterId.get(), seat.token(), term, ballot, List.of()));
     }
 
     /** Asks each for a promise to a gateway that rejoins, and returns the answers that came. */
     public Map<Seat, Answer> promises(Collection<Seat> seats, long term) {
         List<Incarnation> known = term == 0 ? List.of() : incarnations.all();
         return FanOut.ask(
-                seats, Function.identity(), seat -> promise(seat, new Promise(seat.token(), term, known)), threads);
+                seats, Function.identity(), seat -> promise(seat, new Promise(clusterId.get(), seat.token(), term, Promise.NO_BALLOT, known)), threads);
     }
 
     private Answer promise(Seat seat, Promise promise) {
@@ -111,6 +116,6 @@ public final class PanelCaller {
 
     public Answer record(Seat seat, EntryId replaced, EntryId entry) {
         return answerIn(rpc.call(
-                placeOf(seat), WitnessSeat.RECORD, new Showing(seat.token(), replaced, entry), RECORD_TIMEOUT));
+                placeOf(seat), WitnessSeat.RECORD, new Showing(clusterId.get(), seat.token(), replaced, entry), RECORD_TIMEOUT));
     }
 }

@@ -12,6 +12,7 @@ import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.log.History;
 import dev.weft.cluster.raft.log.Voters;
 import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.rpc.Address;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +38,7 @@ public record Quorum(Voters voters, List<Panel> panels) {
         AGREES,
         OBJECTS,
         SILENT,
-        /** The node at its place has lost, or never had, what it witnessed, and has seen nothing since that is missing. */
+        /** The node at its place agrees, but has lost or never had what the seat witnessed. So it makes no majority. */
         VACANT
     }
 
@@ -136,22 +137,22 @@ public record Quorum(Voters voters, List<Panel> panels) {
     /**
      * The highest index that the leader of a term may confirm, or -1.
      *
-     * @param heard the latest answer of each witness
-     * @param unable the words of the witnesses that are silent, and of the nodes at vacant seats
+     * @param heard the latest answer at each seat. A vacant one counts only as far as its node has saved, like any other
      */
     public long confirmable(
-            long term, History log, Map<Address, Long> synced, Map<Seat, Witnessed> heard, Map<Seat, Word> unable) {
+            long term, History log, Map<Address, Long> synced, Map<Seat, Answer> heard, Set<Seat> silent) {
         Map<Seat, Long> vouched = new HashMap<>();
-        Map<Seat, Word> otherwise = new HashMap<>(unable);
-        heard.forEach((seat, witnessed) -> {
-            vouched.put(seat, witnessed.vouchesUpTo(term, log));
-            if (!witnessed.upholds(term, log)) {
+        Map<Seat, Word> otherwise = new HashMap<>(Maps.asMap(silent, _ -> Word.SILENT));
+        heard.forEach((seat, answer) -> {
+            vouched.put(seat, answer.vouchesUpTo(term, log));
+            if (!answer.upholds(term, log)) {
                 otherwise.put(seat, Word.OBJECTS);
             }
         });
         return highest(Stream.concat(synced.values().stream(), vouched.values().stream()), index -> {
             Map<Seat, Word> words = new HashMap<>(otherwise);
-            reaching(vouched, index).forEach(seat -> words.put(seat, Word.AGREES));
+            reaching(vouched, index)
+                    .forEach(seat -> words.put(seat, requireNonNull(heard.get(seat)).assent()));
             return isMet(reaching(synced, index), words);
         });
     }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A worker's part in a {@link Panel}: it keeps what it has {@link Witnessed} in a file, which it syncs before it answers. That
  * file may be an old copy, so after each start the witness is not <i>current</i> until a leader has caught it up.
+ *
+ * <p>A node that is called for a seat which is not its own promises and records all the same, in the same memory, unless it belongs
+ * to another cluster. Its answer says that the seat is <i>vacant</i>.
  */
 public final class WitnessSeat {
     /** Shows that the worker can write. */
@@ -53,10 +56,13 @@ public final class WitnessSeat {
     record CatchingUp(long start, Showing showing) {}
 
     /**
-     * @param vacant the node has no memory of the seat that was called, and tells what it has witnessed in another
+     * @param vacant the node has no memory of the seat that was called, and tells what it has witnessed itself
      * @param heardOf at a vacant seat, a confirmed entry. A false one that the node has been shown since must not hide that
      */
     public record Answer(Witnessed witnessed, boolean current, boolean vacant, EntryId heardOf) {
+        /** Stands for the answer of a witness that has given none. */
+        public static final Answer NONE = ofSeat(Witnessed.NOTHING, false);
+
         public static Answer ofSeat(Witnessed witnessed, boolean current) {
             return new Answer(witnessed, current, false, EntryId.NONE);
         }
@@ -69,23 +75,48 @@ public final class WitnessSeat {
             return !isKnown.test(witnessed.last()) || !isKnown.test(heardOf);
         }
 
-        /** A vacant seat helps nobody, but objects as any other does. */
         public Word wordOn(History log, Predicate<Witnessed> agrees) {
-            if (vacant) {
-                return knowsMore(log::covers) ? Word.OBJECTS : Word.VACANT;
-            }
-            return agrees.test(witnessed) ? Word.AGREES : Word.OBJECTS;
+            return log.covers(heardOf) && agrees.test(witnessed) ? assent() : Word.OBJECTS;
+        }
+
+        Word assent() {
+            return vacant ? Word.VACANT : Word.AGREES;
+        }
+
+        public boolean upholds(long leaderTerm, History leader) {
+            return leader.covers(heardOf) && witnessed.upholds(leaderTerm, leader);
+        }
+
+        public long vouchesUpTo(long leaderTerm, History leader) {
+            return leader.covers(heardOf) ? witnessed.vouchesUpTo(leaderTerm, leader) : -1;
+        }
+
+        /** What the node tells an election that asks again, as one does that has a vacant seat and its successor at one address. */
+        public Answer beforePromiseOf(long term) {
+            return witnessed.term() == term
+                    ? new Answer(new Witnessed(term - 1, witnessed.last()), current, vacant, heardOf)
+                    : this;
         }
     }
 
-    /** @param known comes from a gateway that rejoins, of which the absent ones have not heard */
-    record Promise(long token, long term, List<Incarnation> known) {}
+    /**
+     * @param cluster the caller's, or an empty text if its disk was empty and it does not know yet
+     * @param ballot a random number that names the caller's election, or {@link #NO_BALLOT}
+     * @param known comes from a gateway that rejoins, of which the absent ones have not heard
+     */
+    record Promise(String cluster, long token, long term, long ballot, List<Incarnation> known) {
+        static final long NO_BALLOT = 0;
+    }
 
     public record Reply(String clusterId, Answer answer, List<Incarnation> known) {}
 
-    record Showing(long token, EntryId replaced, EntryId entry) {}
+    record Showing(String cluster, long token, EntryId replaced, EntryId entry) {}
 
-    private record Memory(long token, Witnessed witnessed) {}
+    private record Memory(String cluster, long token, Witnessed witnessed) {
+        Memory with(Witnessed later) {
+            return new Memory(cluster, token, later);
+        }
+    }
 
     private final Path file;
     private final Supplier<String> clusterId;
@@ -95,6 +126,9 @@ public final class WitnessSeat {
     private final Incarnations incarnations;
     private volatile boolean current;
     private boolean slow;
+
+    /** The election that got the last promise. */
+    private long ballot = Promise.NO_BALLOT;
 
     /** The term that is known to be on the disk, up to which a promise needs no sync. */
     private long reservedTerm;
@@ -119,18 +153,19 @@ public final class WitnessSeat {
         rpc.handle(ENROL, _ -> enrol());
         rpc.handle(CATCH_UP, this::catchUp);
         rpc.handle(PROMISE, promise -> {
+            String cluster = clusterFor(promise.cluster);
             if (promise.term == 0) {
-                return new Reply(clusterId.get(), recall(promise.token), List.of());
+                return new Reply(cluster, recall(cluster, promise.token), List.of());
             }
             incarnations.hear(promise.known);
             Answer answer = promise(promise);
-            return new Reply(clusterId.get(), answer, answer.vacant ? List.of() : incarnations.all());
+            return new Reply(cluster, answer, answer.vacant ? List.of() : incarnations.all());
         });
-        rpc.handle(RECORD, showing -> new Reply(clusterId.get(), record(showing), List.of()));
+        rpc.handle(RECORD, showing -> new Reply(clusterFor(showing.cluster), record(showing), List.of()));
     }
 
     synchronized Enrolment enrol() throws IOException {
-        Memory memory = load().orElseGet(() -> new Memory(RANDOM.nextLong(), Witnessed.NOTHING));
+        Memory memory = memoryIn(clusterFor(""));
         save(memory);
         return new Enrolment(memory.token, start, Answer.ofSeat(memory.witnessed, current));
     }
@@ -146,52 +181,78 @@ public final class WitnessSeat {
     }
 
     synchronized Answer promise(Promise promise) throws IOException {
-        Answer before = recall(promise.token);
-        if (!before.vacant && promise.term > before.witnessed.term()) {
+        String cluster = clusterFor(promise.cluster);
+        Answer before = recall(cluster, promise.token);
+        if (promise.ballot != Promise.NO_BALLOT && promise.ballot == ballot) {
+            return before.beforePromiseOf(promise.term);
+        }
+        if (serves(promise.cluster, before) && promise.term > before.witnessed.term()) {
+            Memory memory = memoryIn(cluster);
             Witnessed after = before.witnessed.promise(promise.term);
-            if (promise.term > reservedTerm) {
-                write(new Memory(promise.token, slow ? after.withReserve() : after));
+            if (promise.term > reservedTerm || !memory.equals(saved)) {
+                write(memory.with(slow ? after.withReserve() : after));
             }
-            saved = new Memory(promise.token, after);
+            saved = memory.with(after);
+            ballot = promise.ballot;
         }
         return before;
     }
 
     synchronized Answer record(Showing showing) throws IOException {
-        Answer before = recall(showing.token);
+        String cluster = clusterFor(showing.cluster);
+        Answer before = recall(cluster, showing.token);
         Witnessed after = before.witnessed.record(showing.replaced, showing.entry);
-        if (before.vacant || after.equals(before.witnessed)) {
+        if (!serves(showing.cluster, before) || after.equals(before.witnessed)) {
             return before;
         }
-        save(new Memory(showing.token, after));
-        return Answer.ofSeat(after, current);
+        save(memoryIn(cluster).with(after));
+        return recall(cluster, showing.token);
+    }
+
+    /** A token shows that the caller is of this node's cluster. At a vacant seat only the cluster's name does. */
+    private boolean serves(String callers, Answer answer) {
+        return !answer.vacant || (!callers.isEmpty() && callers.equals(clusterFor(callers)));
+    }
+
+    /** A newcomer learns its cluster only after a commit, which may need it. Until then it keeps its memory for the caller's. */
+    private String clusterFor(String callers) {
+        String own = clusterId.get();
+        if (!own.isEmpty()) {
+            return own;
+        }
+        Memory known = saved;
+        return callers.isEmpty() && known != null ? known.cluster : callers;
     }
 
     /** Takes no lock once the file has been read, so that a read does not wait for another's sync. */
-    private Answer recall(long token) throws IOException {
+    private Answer recall(String cluster, long token) throws IOException {
         boolean wasCurrent = current;
         Memory known = saved;
-        Optional<Memory> memory = known == null ? load() : Optional.of(known);
+        Optional<Memory> memory = known != null && known.cluster.equals(cluster) ? Optional.of(known) : load(cluster);
         Witnessed witnessed = memory.map(Memory::witnessed).orElse(Witnessed.NOTHING);
         return memory.isPresent() && memory.get().token == token
                 ? Answer.ofSeat(witnessed, wasCurrent)
                 : Answer.ofVacancy(witnessed, seen.get());
     }
 
-    private synchronized Optional<Memory> load() throws IOException {
+    private Memory memoryIn(String cluster) throws IOException {
+        return load(cluster).orElseGet(() -> new Memory(cluster, RANDOM.nextLong(), Witnessed.NOTHING));
+    }
+
+    private synchronized Optional<Memory> load(String cluster) throws IOException {
         if (saved == null && !Files.notExists(file)) {
             byte[] bytes = Arrays.copyOf(Files.readAllBytes(file), BYTES);
             ByteBuffer fields = ByteBuffer.wrap(bytes).position(1);
             long token = fields.getLong();
             long term = fields.getLong();
             EntryId last = new EntryId(new LogPosition(fields.getLong(), fields.getLong()), fields.getLong());
-            Memory found = new Memory(token, new Witnessed(term, last));
+            Memory found = new Memory(cluster, token, new Witnessed(term, last));
             if (Arrays.equals(bytes, encode(found))) {
                 // The process before may have ended between its write and its sync.
                 save(found);
             }
         }
-        return Optional.ofNullable(saved);
+        return Optional.ofNullable(saved).filter(memory -> memory.cluster.equals(cluster));
     }
 
     private void save(Memory memory) throws IOException {
@@ -224,7 +285,7 @@ public final class WitnessSeat {
                 .putLong(last.index())
                 .putLong(last.nonce());
         CRC32C crc = new CRC32C();
-        crc.update((clusterId.get() + "/" + node).getBytes(StandardCharsets.UTF_8));
+        crc.update((memory.cluster + "/" + node).getBytes(StandardCharsets.UTF_8));
         crc.update(bytes.array(), 0, bytes.position());
         return bytes.putInt((int) crc.getValue()).array();
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /** One election in which this gateway stands. Ratis is shown no vote until the votes make a {@link Quorum}. */
@@ -32,12 +33,14 @@ final class Ballot {
     private final Replica replica;
     private final ReplicaLog log;
     private final long term;
+    private final long lot = ThreadLocalRandom.current().nextLong();
     private final Deadline end = Deadline.after(WINDOW);
     private final BooleanSupplier answersCount;
     private final Quorum quorum;
     private final Poll poll;
     private final Map<Address, EntryId> votes = new ConcurrentHashMap<>();
     private final Map<Seat, Witnessed> heard = new ConcurrentHashMap<>();
+    private final Set<Witnessed> promises = ConcurrentHashMap.newKeySet();
     private final Set<Seat> knowingMore = ConcurrentHashMap.newKeySet();
 
     Ballot(Replica replica, long term) {
@@ -56,7 +59,7 @@ final class Ballot {
 
     /** The term with which to give this election up, if a witness has promised a later one. */
     OptionalLong laterTerm() {
-        return heard.values().stream()
+        return promises.stream()
                 .mapToLong(witnessed -> witnessed.termAfter(term))
                 .filter(promised -> promised > term)
                 .max();
@@ -68,7 +71,8 @@ final class Ballot {
 
     /** The node at a vacant seat may object, but settles no fork, since it does not know all that the seat has witnessed. */
     private Word wordOf(Seat seat) {
-        Answer before = replica.witnesses().promise(seat, term);
+        Answer before = replica.witnesses().promise(seat, term, lot);
+        promises.add(before.witnessed());
         if (!before.vacant()) {
             heard.put(seat, before.witnessed());
         }

@@ -1,5 +1,6 @@
 package dev.weft.cluster.raft.replica;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
@@ -37,12 +38,12 @@ final class CommitGate {
     private final long term;
     private final LongConsumer onConfirmed;
     private final Map<Address, Long> synced = new HashMap<>();
-    private final Map<Seat, Witnessed> heard = new HashMap<>();
+    private final Map<Seat, Answer> heard = new HashMap<>();
 
     /** The witnesses that are being called, each with the moment from which it counts as silent. */
     private final Map<Seat, Deadline> calls = new HashMap<>();
 
-    private final Map<Seat, Word> failing = new HashMap<>();
+    private final Set<Seat> failing = new HashSet<>();
     private volatile long confirmed = -1;
 
     /** The entry that waits for more than a majority of the gateways, if one does. */
@@ -93,8 +94,8 @@ final class CommitGate {
     private void advance() {
         Quorum quorum = replica.quorum(term);
         heard.keySet().retainAll(quorum.seats());
-        failing.keySet().retainAll(quorum.seats());
-        confirmed = Math.max(confirmed, quorum.confirmable(term, replica.log(), synced, heard, unable()));
+        failing.retainAll(quorum.seats());
+        confirmed = Math.max(confirmed, quorum.confirmable(term, replica.log(), synced, heard, silent()));
         long reached = quorum.reachedByMajority(synced);
         if (reached <= confirmed) {
             pending = null;
@@ -114,14 +115,8 @@ final class CommitGate {
         }
     }
 
-    private Map<Seat, Word> unable() {
-        Map<Seat, Word> unable = new HashMap<>(failing);
-        calls.forEach((seat, patience) -> {
-            if (patience.passed()) {
-                unable.put(seat, Word.SILENT);
-            }
-        });
-        return unable;
+    private Set<Seat> silent() {
+        return Set.copyOf(Sets.union(failing, Maps.filterValues(calls, Deadline::passed).keySet()));
     }
 
     /** Looks again as time passes, for as long as entries keep waiting. */
@@ -144,23 +139,24 @@ final class CommitGate {
     private void callWitnesses(Quorum quorum, EntryId entry) {
         Set<Seat> knowingMore = new HashSet<>();
         for (Seat seat : quorum.seats()) {
-            Witnessed known = heard.getOrDefault(seat, Witnessed.NOTHING);
+            Answer known = heard.getOrDefault(seat, Answer.NONE);
             boolean upholds = known.upholds(term, replica.log());
-            if (!upholds || failing.get(seat) == Word.OBJECTS) {
+            if (!upholds) {
                 knowingMore.add(seat);
             }
             if (upholds && !calls.containsKey(seat) && known.vouchesUpTo(term, replica.log()) < entry.index()) {
                 calls.put(seat, Deadline.after(PanelCaller.PATIENCE));
-                replica.witnesses().threads().execute(() -> show(seat, known.last(), entry));
+                replica.witnesses().threads().execute(() -> show(seat, known.witnessed().last(), entry));
             }
         }
         if (pending != null && pending.heldUpFrom.passed()) {
             Set<Address> behind =
                     Sets.filter(quorum.voters().all(), one -> synced.getOrDefault(one, -1L) < entry.index());
+            Set<Seat> vacant = Maps.filterValues(heard, Answer::vacant).keySet();
             Set<Seat> awaited = quorum.awaited(
-                    failing.keySet(),
-                    seat -> heard.getOrDefault(seat, Witnessed.NOTHING).vouchesUpTo(term, replica.log())
-                            >= entry.index());
+                    Sets.union(failing, vacant),
+                    seat -> !vacant.contains(seat)
+                            && heard.getOrDefault(seat, Answer.NONE).vouchesUpTo(term, replica.log()) >= entry.index());
             if (!knowingMore.isEmpty()) {
                 replica.holdUp().byKnowledgeOf(knowingMore, behind);
             } else if (!awaited.isEmpty()) {
@@ -173,18 +169,18 @@ final class CommitGate {
         try {
             Optional<Answer> answer = ask(seat, replaced, entry);
             answer.ifPresent(said -> replica.heardAsLeader(term, said));
-            Optional<Witnessed> seated = answer.filter(said -> !said.vacant()).map(Answer::witnessed);
-            if (seated.isEmpty()) {
-                Word word = answer.map(said -> said.wordOn(replica.log(), _ -> false))
-                        .orElse(Word.SILENT);
-                update(() -> failing.put(seat, word));
+            // A node of another cluster answers, but never takes an entry.
+            boolean fails = answer.map(said -> said.vacant() && said.witnessed().last().term() < term)
+                    .orElse(true);
+            if (fails) {
+                update(() -> failing.add(seat));
                 LockSupport.parkNanos(RETRY_PAUSE.toNanos());
             }
             update(() -> {
-                seated.ifPresent(witnessed -> {
-                    heard.put(seat, witnessed);
+                answer.ifPresent(said -> heard.put(seat, said));
+                if (!fails) {
                     failing.remove(seat);
-                });
+                }
                 calls.remove(seat);
             });
         } catch (ClusterException _) {

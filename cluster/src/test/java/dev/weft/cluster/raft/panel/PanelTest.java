@@ -4,21 +4,44 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.membership.Member;
+import dev.weft.cluster.raft.log.EntryId;
+import dev.weft.cluster.raft.log.LogPosition;
+import dev.weft.cluster.raft.log.LogTail;
 import dev.weft.cluster.raft.log.Voters;
+import dev.weft.cluster.raft.panel.Panel.Seat;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.rpc.Address;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class PanelTest {
+    @Test
+    void vacantSeatsConfirmOnlyWhatAllTheirNodesHaveSaved() {
+        Set<Address> gateways = Set.of(new Address("a", 1), new Address("b", 1), new Address("c", 1));
+        List<Seat> seats = IntStream.range(0, 3)
+                .mapToObj(number -> new Seat("w" + number, new Address("w" + number, 1), number))
+                .toList();
+        Quorum quorum = new Quorum(new Voters(gateways, Set.of()), List.of(new Panel(1, Set.copyOf(seats), Set.of())));
+        LongFunction<EntryId> entry = index -> new EntryId(new LogPosition(1, index), 7);
+        LogTail log = new LogTail(LongStream.range(0, 10).mapToObj(entry).toList());
+        Map<Seat, Answer> heard = Maps.toMap(
+                seats, seat -> Answer.ofVacancy(new Witnessed(1, entry.apply(5 + seat.token())), EntryId.NONE));
+        assertThat(quorum.confirmable(1, log, Maps.asMap(gateways, _ -> 9L), heard, Set.of()))
+                .isEqualTo(5);
+    }
+
     @ParameterizedTest
     @CsvSource({"0,0", "1,1", "2,2", "3,3", "4,4", "5,5", "1000,6"})
     void aPanelHasUpToSixSeats(int workers, int seats) {

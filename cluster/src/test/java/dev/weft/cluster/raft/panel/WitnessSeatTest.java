@@ -17,9 +17,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WitnessSeatTest {
     private static final EntryId SHOWN = new EntryId(new LogPosition(2, 10), 77);
+    private static final EntryId NEXT = new EntryId(new LogPosition(2, 11), 78);
 
     private Path file;
     private WitnessSeat seat;
@@ -30,23 +33,23 @@ final class WitnessSeatTest {
         file = directory.resolve("witnessed");
         seat = seatAt(file, "node");
         token = seat.enrol().token();
-        seat.record(new Showing(token, EntryId.NONE, SHOWN));
+        seat.record(new Showing("cluster", token, EntryId.NONE, SHOWN));
     }
 
     @Test
     void whatWasWitnessedAndPromisedOutlastsARestart() throws IOException {
-        seat.promise(new Promise(token, 5, List.of()));
+        seat.promise(promise(token, 5));
         WitnessSeat restarted = seatAt(file, "node");
         assertThat(restarted.enrol().token()).isEqualTo(token);
         assertThat(restarted
-                        .record(new Showing(token, SHOWN, new EntryId(new LogPosition(4, 11), 78)))
+                        .record(new Showing("cluster", token, SHOWN, new EntryId(new LogPosition(4, 11), 78)))
                         .witnessed())
                 .isEqualTo(new Witnessed(5, SHOWN));
     }
 
     @Test
     void aRestartedWitnessIsCurrentOnlyOnceALeaderThatKnowsOfThisStartHasCaughtItUp() throws IOException {
-        Showing commit = new Showing(token, SHOWN, new EntryId(new LogPosition(2, 11), 78));
+        Showing commit = new Showing("cluster", token, SHOWN, new EntryId(new LogPosition(2, 11), 78));
         long earlierStart = seat.enrol().start();
         WitnessSeat restarted = seatAt(file, "node");
         assertThat(restarted.catchUp(new CatchingUp(earlierStart, commit))).isFalse();
@@ -59,13 +62,13 @@ final class WitnessSeatTest {
         var disk = new FailingDisk(Integer.MAX_VALUE);
         disk.slowDown(PanelCaller.PATIENCE);
         var slow = seatAt(disk.at(file), "node");
-        slow.promise(new Promise(token, 5, List.of()));
+        slow.promise(promise(token, 5));
         byte[] afterTheFirst = Files.readAllBytes(file);
 
-        assertThat(slow.promise(new Promise(token, 6, List.of())).witnessed()).isEqualTo(new Witnessed(5, SHOWN));
+        assertThat(slow.promise(promise(token, 6)).witnessed()).isEqualTo(new Witnessed(5, SHOWN));
         assertThat(file).hasBinaryContent(afterTheFirst);
         assertThat(seatAt(file, "node")
-                        .promise(new Promise(token, 6, List.of()))
+                        .promise(promise(token, 6))
                         .witnessed()
                         .term())
                 .isGreaterThanOrEqualTo(6);
@@ -74,11 +77,11 @@ final class WitnessSeatTest {
     @Test
     void aLeaderMustNameTheEntryThatItReplaces() throws IOException {
         EntryId next = new EntryId(new LogPosition(2, 11), 78);
-        assertThat(seat.record(new Showing(token, EntryId.NONE, next))
+        assertThat(seat.record(new Showing("cluster", token, EntryId.NONE, next))
                         .witnessed()
                         .last())
                 .isEqualTo(SHOWN);
-        assertThat(seat.record(new Showing(token, SHOWN, next)).witnessed().last())
+        assertThat(seat.record(new Showing("cluster", token, SHOWN, next)).witnessed().last())
                 .isEqualTo(next);
     }
 
@@ -96,19 +99,57 @@ final class WitnessSeatTest {
 
     private void assertThatTheSeatIsLost(WitnessSeat restarted) throws IOException {
         assertThat(restarted.enrol().token()).isNotEqualTo(token);
-        assertThat(restarted.promise(new Promise(token, 5, List.of())))
+        assertThat(restarted.promise(promise(token, 5)))
                 .isEqualTo(Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE));
     }
 
     @Test
-    void aVacantSeatTellsWhatItsNodeHasSeenAndTakesNothing() throws IOException {
-        EntryId next = new EntryId(new LogPosition(2, 11), 78);
-        assertThat(seat.record(new Showing(token + 1, SHOWN, next)))
-                .isEqualTo(Answer.ofVacancy(new Witnessed(2, SHOWN), EntryId.NONE));
-        assertThat(new WitnessSeat(file, () -> "cluster", "node", () -> next)
-                        .promise(new Promise(token + 1, 5, List.of())))
-                .isEqualTo(Answer.ofVacancy(new Witnessed(2, SHOWN), next));
+    void aVacantSeatTellsWhatItsNodeHasSeen() throws IOException {
+        assertThat(new WitnessSeat(file, () -> "cluster", "node", () -> NEXT).promise(promise(token + 1, 5)))
+                .isEqualTo(Answer.ofVacancy(new Witnessed(2, SHOWN), NEXT));
+    }
+
+    @Test
+    void aVacantSeatSavesEntriesAndPromisesInItsNodesOwnMemory() throws IOException {
+        assertThat(seat.record(new Showing("cluster", token + 1, SHOWN, NEXT)))
+                .isEqualTo(Answer.ofVacancy(new Witnessed(2, NEXT), EntryId.NONE));
+        seat.promise(promise(token + 1, 5));
+        assertThat(seatAt(file, "node").promise(promise(token, 0)))
+                .isEqualTo(Answer.ofSeat(new Witnessed(5, NEXT), false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"another cluster", ""})
+    void aVacantSeatTakesNothingFromACallerThatDoesNotNameItsCluster(String cluster) throws IOException {
+        seat.record(new Showing(cluster, token + 1, SHOWN, NEXT));
+        seat.promise(new Promise(cluster, token + 1, 5, Promise.NO_BALLOT, List.of()));
         assertThat(seatAt(file, "node").enrol().state().witnessed()).isEqualTo(new Witnessed(2, SHOWN));
+    }
+
+    @Test
+    void aNewcomerKeepsWhatItSavedBeforeItJoinedOnlyInThatCluster() throws IOException {
+        Files.delete(file);
+        newcomerIn("").record(new Showing("cluster", token, EntryId.NONE, NEXT));
+        newcomerIn("").promise(new Promise("", token, 9, Promise.NO_BALLOT, List.of()));
+        Witnessed saved = new Witnessed(2, NEXT);
+        assertThat(newcomerIn("").promise(promise(token, 0))).isEqualTo(Answer.ofVacancy(saved, EntryId.NONE));
+        assertThat(newcomerIn("cluster").enrol().state().witnessed()).isEqualTo(saved);
+        assertThat(newcomerIn("another cluster").enrol().state().witnessed()).isEqualTo(Witnessed.NOTHING);
+    }
+
+    @Test
+    void oneElectionMayAskANodeForTwoSeatsAndItsRivalForNone() throws IOException {
+        seat.promise(new Promise("cluster", token + 1, 5, 71, List.of()));
+        assertThat(seat.promise(new Promise("cluster", token, 5, 71, List.of())).witnessed().term()).isLessThan(5);
+        assertThat(seat.promise(new Promise("cluster", token, 5, 72, List.of())).witnessed().term()).isEqualTo(5);
+    }
+
+    private WitnessSeat newcomerIn(String cluster) {
+        return new WitnessSeat(file, () -> cluster, "newcomer", () -> EntryId.NONE);
+    }
+
+    private static Promise promise(long token, long term) {
+        return new Promise("cluster", token, term, Promise.NO_BALLOT, List.of());
     }
 
     private static WitnessSeat seatAt(Path file, String node) {
@@ -119,7 +160,7 @@ final class WitnessSeatTest {
     void whatCouldNotBeWrittenIsNotClaimed() throws IOException {
         Files.delete(file);
         Files.createDirectory(file);
-        Showing next = new Showing(token, SHOWN, new EntryId(new LogPosition(2, 11), 78));
+        Showing next = new Showing("cluster", token, SHOWN, new EntryId(new LogPosition(2, 11), 78));
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThatThrownBy(() -> seat.record(next)).isInstanceOf(IOException.class);
         }

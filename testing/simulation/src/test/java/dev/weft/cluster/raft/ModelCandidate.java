@@ -45,7 +45,7 @@ final class ModelCandidate {
                 quorum.disownedAfter(memory.log, memory.commit, forked, round.witnessed)
                         .ifPresent(self::stopAsForgetful);
             }
-            round.witnessed.values().forEach(witnessed -> self.heardOfTerm(witnessed.termAfter(memory.term)));
+            round.answers.values().forEach(said -> self.heardOfTerm(said.witnessed().termAfter(memory.term)));
         } else if (round.purpose == Purpose.PRE_VOTE) {
             if (self.world.voters.isMajority(round.supporting)) {
                 memory.term = memory.knownTerm() + 1;
@@ -84,6 +84,7 @@ final class ModelCandidate {
     private void heard(Round round, ModelGateway.Said said) {
         ModelLog log = self.memory.log;
         Answer answer = said.answer();
+        round.answers.put(said.seat(), answer);
         if (!answer.vacant()) {
             round.witnessed.put(said.seat(), answer.witnessed());
         }

@@ -144,7 +144,7 @@ final class ModelGateway extends ModelNode {
                 ask(
                         round,
                         worker,
-                        () -> worker.answerFor(seat, () -> worker.promise(promise)),
+                        () -> worker.promise(seat, promise, round.number),
                         (current, answer) -> onAnswer.accept(current, new Said(seat, answer)));
             }
         } else if (round.witnessesAskedAt >= 0 && memory.clock - round.witnessesAskedAt > PATIENCE) {

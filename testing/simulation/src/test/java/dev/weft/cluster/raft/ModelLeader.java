@@ -44,7 +44,7 @@ final class ModelLeader {
         memory.round = Optional.empty();
         memory.calls.clear();
         memory.heard.clear();
-        memory.unable.clear();
+        memory.silent.clear();
         for (ModelGateway gateway : self.world.gateways) {
             memory.next.put(gateway.address, (long) memory.log.entries().size());
             memory.synced.put(gateway.address, -1L);
@@ -199,7 +199,7 @@ final class ModelLeader {
         ModelMemory memory = self.memory;
         Quorum quorum = self.quorum(Plant.MAJORITY_COMMITS);
         if (memory.commit < memory.log.last().index()) {
-            long index = quorum.confirmable(memory.term, memory.log, memory.synced, memory.heard, memory.unable);
+            long index = quorum.confirmable(memory.term, memory.log, memory.synced, memory.heard, memory.silent);
             if (memory.log.entryAt(index).orElse(EntryId.NONE).term() == memory.term) {
                 self.commitUpTo(index);
                 self.vouchIfAbreast(memory.term);
@@ -211,25 +211,20 @@ final class ModelLeader {
             return;
         }
         for (Seat seat : ModelGateway.inOrder(quorum.seats())) {
-            Witnessed known = memory.heard.getOrDefault(seat, Witnessed.NOTHING);
+            Answer known = memory.heard.getOrDefault(seat, Answer.NONE);
             if (known.vouchesUpTo(memory.term, memory.log) < reached) {
                 ModelWorker worker = self.world.worker(seat);
                 call(
                         seat,
                         worker,
-                        () -> worker.answerFor(seat, () -> worker.record(known.last(), entry)),
+                        () -> worker.record(seat, known.witnessed().last(), entry),
                         said -> {
-                            if (!goesOnAfter(said)) {
-                                return;
-                            }
-                            if (said.vacant()) {
-                                self.memory.unable.put(seat, said.wordOn(self.memory.log, _ -> false));
-                            } else {
-                                self.memory.heard.put(seat, said.witnessed());
-                                self.memory.unable.remove(seat);
+                            if (goesOnAfter(said)) {
+                                self.memory.heard.put(seat, said);
+                                self.memory.silent.remove(seat);
                             }
                         },
-                        () -> memory.unable.put(seat, Word.SILENT));
+                        () -> memory.silent.add(seat));
             }
         }
     }
@@ -260,7 +255,7 @@ final class ModelLeader {
         started.worldTime = self.world.now;
         started.readIndex = self.memory.commit;
         // A read does not wait for a witness that was silent before.
-        Maps.filterValues(self.memory.unable, Word.SILENT::equals).forEach(started.words::put);
+        self.memory.silent.forEach(seat -> started.words.put(seat, Word.SILENT));
         started.confirmedAtStart = self.world.confirmed.size() - 1L;
         for (ModelGateway other : self.others()) {
             self.ask(started, other, () -> Optional.of(other.loyalty()), (round, loyalty) -> {

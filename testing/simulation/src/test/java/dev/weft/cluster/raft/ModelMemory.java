@@ -45,8 +45,8 @@ final class ModelMemory {
     final Map<Address, Long> next = new HashMap<>();
     final Map<Address, Long> synced = new HashMap<>();
     final Map<Address, Long> answeredAt = new HashMap<>();
-    final Map<Seat, Witnessed> heard = new HashMap<>();
-    final Map<Seat, Word> unable = new HashMap<>();
+    final Map<Seat, Answer> heard = new HashMap<>();
+    final Set<Seat> silent = new HashSet<>();
     final Map<Peer, Call> calls = new HashMap<>();
 
     record Call(long number, long sentAt) {}
@@ -145,7 +145,7 @@ final class ModelMemory {
         copy.synced.putAll(synced);
         copy.answeredAt.putAll(answeredAt);
         copy.heard.putAll(heard);
-        copy.unable.putAll(unable);
+        copy.silent.addAll(silent);
         copy.calls.putAll(calls);
         return copy;
     }

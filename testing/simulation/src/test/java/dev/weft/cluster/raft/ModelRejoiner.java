@@ -94,7 +94,7 @@ final class ModelRejoiner {
                 self.ask(
                         started,
                         worker,
-                        () -> worker.answerFor(seat, () -> worker.promise(term)),
+                        () -> worker.promise(seat, term, 0),
                         (round, said) -> round.answers.put(seat, said));
             }
         }

@@ -20,6 +20,7 @@ final class ModelWorker extends ModelNode {
     private EntryId heardOf = EntryId.NONE;
     private long copiedToken = token;
     private long startedAt;
+    private long ballot;
     boolean current = true;
     boolean draining;
     int syncTicks;
@@ -61,6 +62,7 @@ final class ModelWorker extends ModelNode {
         if (copiedToken == token) {
             onDisk = copied;
             witnessed = copied;
+            ballot = 0;
         }
     }
 
@@ -73,6 +75,7 @@ final class ModelWorker extends ModelNode {
         witnessed = onDisk;
         current = plant == Plant.RESTARTED_WITNESS_VOUCHES;
         startedAt = now;
+        ballot = 0;
     }
 
     /** @param heardAt when the leader began to make sure of the entry */
@@ -89,47 +92,61 @@ final class ModelWorker extends ModelNode {
         witnessed = Witnessed.NOTHING;
         onDisk = Witnessed.NOTHING;
         heardOf = EntryId.NONE;
+        ballot = 0;
         token += plant == Plant.EMPTY_WITNESS_KEEPS_ITS_SEAT ? 0 : 1;
     }
 
-    Optional<Answer> answerFor(Seat seat, Supplier<Optional<Witnessed>> handler) {
+    Answer recall(Seat seat) {
         if (seat.token() == token) {
-            return handler.get().map(said -> Answer.ofSeat(said, current));
+            return Answer.ofSeat(witnessed, current);
         }
-        return plant == Plant.VACANT_SEATS_ARE_SILENT ? Optional.empty() : Optional.of(vacancy());
+        return Answer.ofVacancy(witnessed, plant == Plant.VACANT_SEATS_TELL_NOTHING ? EntryId.NONE : heardOf);
     }
 
-    Answer vacancy() {
-        return plant == Plant.VACANT_SEATS_TELL_NOTHING
-                ? Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE)
-                : Answer.ofVacancy(witnessed, heardOf);
+    private boolean plantsAt(Seat seat, Plant atVacantSeats) {
+        return plant == atVacantSeats && seat.token() != token;
     }
 
-    Optional<Witnessed> promise(long term) {
-        if (diskFails && term > onDisk.term()) {
+    /** @param election is 0 unless a candidate asks */
+    Optional<Answer> promise(Seat seat, long term, long election) {
+        if ((diskFails && term > onDisk.term()) || plantsAt(seat, Plant.VACANT_SEATS_ARE_SILENT)) {
             return Optional.empty();
         }
-        Witnessed before = witnessed;
-        witnessed = plant == Plant.WITNESS_PROMISES_NOTHING ? before : before.promise(term);
+        Answer before = recall(seat);
+        if (election != 0 && election == ballot) {
+            before = before.beforePromiseOf(term);
+        } else if (term > before.witnessed().term()
+                && plant != Plant.WITNESS_PROMISES_NOTHING
+                && !plantsAt(seat, Plant.VACANT_SEATS_SAVE_NOTHING)) {
+            witnessed = witnessed.promise(term);
+            ballot = election;
+        }
         if (witnessed.term() > onDisk.term()) {
             write(syncTicks > 0 && plant != Plant.SLOW_WITNESS_RESERVES_NO_TERMS ? witnessed.withReserve() : witnessed);
         }
         answersAt = term == 0 ? 0 : syncedAt;
-        return Optional.of(before);
+        return Optional.of(
+                plantsAt(seat, Plant.VACANT_SEATS_TELL_NOTHING)
+                        ? Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE)
+                        : before);
     }
 
-    Optional<Witnessed> record(EntryId replaced, EntryId entry) {
-        if (diskFails) {
+    Optional<Answer> record(Seat seat, EntryId replaced, EntryId entry) {
+        if (diskFails || plantsAt(seat, Plant.VACANT_SEATS_ARE_SILENT)) {
             return Optional.empty();
         }
-        Witnessed before = witnessed;
-        witnessed = witnessed.record(
-                plant == Plant.WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM ? witnessed.last() : replaced, entry);
-        if (!witnessed.equals(before)) {
+        Witnessed before = recall(seat).witnessed();
+        if (plantsAt(seat, Plant.VACANT_SEATS_SAVE_NOTHING)) {
+            return Optional.of(Answer.ofVacancy(before.record(before.last(), entry), heardOf));
+        }
+        Witnessed after =
+                before.record(plant == Plant.WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM ? before.last() : replaced, entry);
+        if (!after.equals(before)) {
+            witnessed = after;
             write(witnessed);
         }
         answersAt = syncedAt;
-        return Optional.of(witnessed);
+        return Optional.of(recall(seat));
     }
 
     private void write(Witnessed content) {

@@ -44,10 +44,8 @@ final class WitnessSchedule {
         TWO_RESUMED_BESIDE_A_PAIR,
         /** Harmless. There are two workers at first, which keep their disks and do not drain, and no gateway is resumed. */
         MOST_ON_OLD_DISKS_BESIDE_A_PAIR,
-        /** Harmless. As under a binding panel, but any worker may lose its disk once the last newcomer has joined, unless all seats would be vacant. */
+        /** Harmless. As under a binding panel, but any worker may lose its disk once the last newcomer has joined. */
         MOST_FORGET_AS_SEATS_ARE_REPLACED,
-        /** The same without that exception. */
-        MOST_FORGET_AS_ALL_SEATS_FALL_VACANT,
         /** Harmless. As under a binding panel, but the first worker is resumed or put back too, and no odd panel gets named. */
         A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO,
         A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO;
@@ -57,7 +55,7 @@ final class WitnessSchedule {
         }
 
         boolean replacesSeats() {
-            return this == MOST_FORGET_AS_SEATS_ARE_REPLACED || this == MOST_FORGET_AS_ALL_SEATS_FALL_VACANT;
+            return this == MOST_FORGET_AS_SEATS_ARE_REPLACED;
         }
 
         boolean letsAWitnessForget() {
@@ -110,7 +108,6 @@ final class WitnessSchedule {
             case TWO_RESUMED_BESIDE_A_PAIR -> new ModelWorld(random, plant, 5, 2);
             case MOST_ON_OLD_DISKS_BESIDE_A_PAIR -> new ModelWorld(random, plant, pick(List.of(3, 3, 5)), 2);
             case MOST_FORGET_AS_SEATS_ARE_REPLACED,
-                    MOST_FORGET_AS_ALL_SEATS_FALL_VACANT,
                     A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO ->
                 new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(3, 3, 5)));
             case A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO ->
@@ -335,10 +332,7 @@ final class WitnessSchedule {
         boolean newest = all(other -> log.covers(other.memory.log.lastEntry()));
         Map<Seat, Word> words = Maps.asMap(quorum.seats(), seat -> {
             ModelWorker worker = world.worker(seat);
-            if (!worker.seat().equals(seat)) {
-                return worker.vacancy().wordOn(log, _ -> false);
-            }
-            return log.covers(worker.lastSeen()) ? Word.AGREES : Word.OBJECTS;
+            return worker.recall(seat).wordOn(log, seen -> log.covers(seen.last()));
         });
         // A pair that is heard at a start must not object.
         boolean heardAtAStart =
@@ -438,13 +432,7 @@ final class WitnessSchedule {
     private boolean mayLoseItsDisk(ModelWorker worker) {
         return switch (breach) {
             case MOST_ON_OLD_DISKS_BESIDE_A_PAIR -> false;
-            case MOST_FORGET_AS_SEATS_ARE_REPLACED ->
-                world.workers.stream().allMatch(ModelWorker::hasJoined)
-                        && new ModelLog(world.confirmed)
-                                .panels(Long.MAX_VALUE).getFirst().seats().stream()
-                                        .anyMatch(seat -> !seat.equals(worker.seat())
-                                                && world.worker(seat).seat().equals(seat));
-            case MOST_FORGET_AS_ALL_SEATS_FALL_VACANT -> world.workers.stream().allMatch(ModelWorker::hasJoined);
+            case MOST_FORGET_AS_SEATS_ARE_REPLACED -> world.workers.stream().allMatch(ModelWorker::hasJoined);
             default -> !breach.letsMostForgetUnderABindingPanel() || worker.equals(world.workers.getFirst());
         };
     }

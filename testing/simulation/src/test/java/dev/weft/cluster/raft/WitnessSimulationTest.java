@@ -10,9 +10,9 @@ import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.knownbugs.KnownBug;
 import dev.weft.simulation.machine.Seeds;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -88,11 +88,31 @@ final class WitnessSimulationTest {
         assertThatSomeScheduleFails(firstSeed, controlPlant, controlBreach, "confirmed");
     }
 
-    /** The nodes at vacant seats answer for every commit, and save none. */
     @Test
-    @KnownBug(value = "gateway-resumed-from-memory-forgets-commits", failsWith = "in the place of the confirmed")
     void whatIsConfirmedWhileAllSeatsAreVacantIsNotForgotten() {
-        WitnessSchedule.run(4487, Plant.NONE, Breach.MOST_FORGET_AS_ALL_SEATS_FALL_VACANT);
+        LongStream.range(0, 50).forEach(seed -> resumeAllAfterACommitAtVacantSeats(seed, Plant.NONE));
+        assertThatThrownBy(() -> LongStream.range(0, 50)
+                        .forEach(seed -> resumeAllAfterACommitAtVacantSeats(seed, Plant.VACANT_SEATS_SAVE_NOTHING)))
+                .hasMessageContaining("confirmed");
+    }
+
+    /** A search finds this order once in thousands of schedules, so it is written out. */
+    private static void resumeAllAfterACommitAtVacantSeats(long seed, Plant plant) {
+        ModelWorld world = new ModelWorld(new Random(seed), plant, 3, 3);
+        world.runUntil(() -> world.confirmed.size() > 20);
+        world.keeperRate = 0;
+        world.workers.forEach(ModelWorker::loseDisk);
+        world.runUntil(() -> world.confirmed.size() > 25);
+        List<ModelMemory> snapshots =
+                world.gateways.stream().map(one -> one.memory.copy()).toList();
+        int written = snapshots.stream()
+                .mapToInt(one -> one.log.entries().size())
+                .max()
+                .orElseThrow();
+        world.runUntil(() -> world.confirmed.size() > written);
+        world.gateways.forEach(one -> one.memory = snapshots.get(world.gateways.indexOf(one)));
+        long end = world.now + 500;
+        world.runUntil(() -> world.now == end);
     }
 
     /** Witnesses name the end of a false branch that its holders have dropped, which may have been confirmed for all that anyone knows. */
