@@ -147,18 +147,12 @@ public final class PanelKeeper {
         }
     }
 
-    /** Every commit waits for the panel, so workers that are sick or about to stop sit only where it would otherwise shrink. */
     private List<Member> choose(Predicate<Member> isSeated, long now) {
         Snapshot latest = catalog.latest();
         List<Member> answering = alive.get().stream()
                 .filter(member -> !unwell.isBanned(member.id(), now))
                 .toList();
-        List<Member> fit = answering.stream()
-                .filter(one -> one.gateway() || (isWell.test(one) && !Absence.isAnnounced(latest, one.id())))
-                .toList();
-        List<Member> ofAll = Panel.choose(answering, isSeated);
-        List<Member> ofFit = Panel.choose(fit, isSeated);
-        return ofFit.size() < ofAll.size() ? ofAll : ofFit;
+        return Seats.choose(answering, one -> isWell.test(one) && !Absence.isAnnounced(latest, one.id()), isSeated);
     }
 
     /**

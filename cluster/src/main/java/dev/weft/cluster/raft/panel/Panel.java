@@ -30,9 +30,9 @@ import java.util.stream.Stream;
 public record Panel(long term, Set<Seat> seats, Set<Address> core) {
     public static final String KEY = "cluster/witnesses";
     public static final Panel NONE = new Panel(0, Set.of(), Set.of());
-    public static final int SEATS_TO_BIND = 3;
 
     private static final int SEATS_MAX = 6;
+    private static final int SEATS_TO_BIND = 3;
     private static final int GATEWAYS_FOR_SIX_VOTES = 5;
 
     /** @param token names the witness's memory. A worker that has lost its file draws another, and so has no seat */

@@ -9,6 +9,7 @@ import dev.weft.harness.PortRange;
 import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -59,6 +60,15 @@ final class RackRestartTest {
         awaitWitnesses(2);
         assertThat(cluster.weft("away", "--rack=east").err()).contains("has witnesses that the catalog needs");
         assertThat(sql.column(HEALTH)).doesNotContain("away");
+        sql.execute("CREATE TABLE on_both AS SELECT 8 n");
+        sql.run("ANNOUNCE NODE 'east-0' AWAY FOR '1h'");
+        sql.run("ANNOUNCE NODE 'east-1' AWAY FOR '1h'");
+        Await.until(
+                "each waits for the other",
+                () -> sql.column("SELECT stop_waits_for FROM system.nodes WHERE rack = 'east'")
+                        .equals(Collections.nCopies(2, "another witness to be back")));
+        cluster.weft("away", "--rack=east", "--cancel").orThrow();
+        assertThat(sql.column(HEALTH)).doesNotContain("away");
 
         cluster.addNodes(3);
         awaitWitnesses(5);
@@ -68,6 +78,7 @@ final class RackRestartTest {
         killTheWorkers();
         assertThat(sql.column(HEALTH)).endsWith("away", "away");
         assertThat(sql.value("TABLE t")).isEqualTo(7);
+        assertThat(sql.value("TABLE on_both")).isEqualTo(8);
     }
 
     private void awaitServing(int count) {
