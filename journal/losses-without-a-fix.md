@@ -313,10 +313,10 @@ By someone who had written none of the above. **The rows are accepted up to six 
 ### While all seats are vacant
 
 **To leave this out of the schedule was not sound.** The node at each vacant seat must answer before such a commit, and saves nothing. If it saved the entry first, the two runs would differ, and no premise would suffer.
-So that is the fix: a vacant seat counts only as far as its node has saved. It is not built, and is not small. A newcomer knows no cluster until a commit has admitted it, so it must keep an entry under a cluster that it has not joined, and a worker of another cluster must keep none.
-The loss needs all seats wiped, a change in the moments before the newcomers are seated, and all gateways forgetting it before an `Onlooker` has seen it. It is now an expected failure, and [an assumption](../docs/guarantees.md#what-weft-assumes).
+So that is the fix: a vacant seat counts only as far as its node has saved. It [was built afterwards](#vacant-seats-save), and is not small. A newcomer knows no cluster until a commit has admitted it, so it must keep an entry under a cluster that it has not joined, and a worker of another cluster must keep none.
+The loss needs all seats wiped, a change in the moments before the newcomers are seated, and all gateways forgetting it before an `Onlooker` has seen it. It was an expected failure until then.
 
-The schedule had also been narrowed further than the fork called for, and than the documents then claimed. It now has the second of these rules.
+The schedule had also been narrowed further than the fork called for, and than the documents then claimed. It was given the second of these rules, and now has the third.
 
 | A worker is wiped once the last has joined, and | Forks in 12,000 |
 |---|--:|
@@ -337,3 +337,36 @@ The changed tests of `cluster` are as strict as before. Seeds 37963 and 39535 we
 
 Three gateways and two workers of 45dc9e81 were upgraded, and both workers were seated. They then served without the leader and with either worker paused, and a second gateway restarted meanwhile. The first insert after each pause took 5 s, and later ones 0.3 s at most.
 A cold start without one worker waited, named it, and went on when it came. Every read had all confirmed rows.
+
+## Vacant seats save
+
+The node at a vacant seat now does all that a witness does. It promises terms, records entries under the same rules, and syncs before it answers. The token only decides how its agreement counts: never towards a majority, and only where all gateways and all other seats agree too.
+So every commit is on most seats, or on the nodes at all of them. The file's format is unchanged.
+
+| Option | Outcome |
+|---|---|
+| Save entries, but promise nothing | Rejected by reading. A leader of a later term, elected before the commit and then resumed, would write over the entry |
+| A second memory for each token that is called | It needs no cluster's name, since a token belongs to one cluster. Rejected by reading: gateways that go back call an older token, and a promise under one token would not bind the node under another |
+| One memory, kept under the caller's cluster until the node has joined one | **Chosen.** The file's checksum already covers the cluster's name, so the memory is there after the node joins that cluster, and counts as damaged in any other |
+
+Three things followed.
+
+- **One election may ask one node twice,** while the log has a panel with the vacant seat and another with its successor. The second call would find the term promised, and refuse for ever. A promise now names its election, and the same election gets the same answer, as in Raft.
+- **A gateway on an empty disk may not know its cluster.** It takes the name from its replica of the catalog. Before it has that, vacant seats answer it, and save nothing.
+- **A worker of another cluster saves nothing,** so in a commit it counts as absent, where it had counted as vacant. If the other seats are no majority, the catalog waits for an empty worker at that address, or for `weft recover`.
+
+The kind of schedule that replaces seats no longer keeps any seat filled. None of these lost, forked or misread anything, or stopped without the referee's excuse, which is unchanged.
+
+| Kind of schedule | Schedules | Wiped workers | Needed `weft recover` |
+|---|--:|--:|--:|
+| Most forget, as seats are replaced in turn | 12,000 | 39,130 | 3,820 |
+| A minority of the gateways forgets | 12,000 | 31,004 | 22 |
+| Most forget, under a binding panel | 3,000 | 1,620 | 996 |
+| Most forget, with one witness of an even panel | 3,000 | 1,413 | 955 |
+| Two of five forget, beside two workers | 3,000 | 8,589 | 22 |
+| One of five forgets, beside a sixth vote | 3,000 | 7,500 | 9 |
+| Most are on old disks, beside two workers | 1,000 | 0 | 225 |
+| Racks, slow disks and recoveries | 3,000 | 7,216 | 0 |
+
+As a control, vacant seats that save nothing forked in 2 of the first 6,000 schedules of the first kind (seeds 1378 and 3205). That is rare, and any change of the messages gives a seed another course. So the order is written out as a test, which forks under that control.
+The model has one cluster, so the rules for a cluster's name have only unit tests, and a cold start of real nodes beside three wiped witnesses.

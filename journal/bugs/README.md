@@ -26,6 +26,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A gateway gave up what it had been sent, and the recovery then went on from another's damaged log](gateway-went-back-for-the-stump-of-another.md) |  | fixed |
 | LOSS | [In a cluster with few workers, gateways on old disks can serve while the workers that know better are down](gateways-serve-until-a-late-worker-objects.md) |  | **open** |
 | LOSS | [Gateways could forget a change beside two workers, replaced witnesses, or one witness that forgot too](few-or-replaced-witnesses-let-gateways-forget.md) |  | fixed |
+| LOSS | [What was confirmed while all seats were vacant had no witness](vacant-seats-saved-nothing.md) |  | fixed |
 | LOSS | [Most gateways that were put back or resumed could serve from their past, however many workers there were](most-gateways-served-from-their-past.md) |  | fixed |
 | LOSS | [Gateways that started on old disks served without their later changes unless a worker objected within five seconds](gateways-served-before-their-workers-came.md) |  | fixed |
 | LOSS | [Gateways went on by themselves without commits of which a leader had told them](gateways-went-on-without-commits-that-they-were-told-of.md) |  | fixed |

@@ -5,8 +5,8 @@
 - **State:** open
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
-- **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit` and `WitnessSimulationTest.whatIsConfirmedWhileAllSeatsAreVacantIsNotForgotten`
-- **Known issue:** With fewer than three workers, or if witnesses go back too or are all wiped, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed. Boot a restored machine afresh.
+- **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit`
+- **Known issue:** With fewer than three workers, or if witnesses go back too, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed. Boot a restored machine afresh.
 
 **How it showed.** A and B confirm a change while C is cut off. A dies, B is back at its snapshot, and B and C answer without the change. The test gives B's forgotten answers in its place, since it cannot copy a process.
 
@@ -20,7 +20,7 @@ With one or two workers, a witness that answers prevents the loss, and five gate
 
 Three more cases [are mended](few-or-replaced-witnesses-let-gateways-forget.md): all gateways are resumed after their witnesses were replaced in turn, two of five beside two workers, and one of four or six witnesses with them.
 
-One case has [a fix that is not built](../losses-without-a-fix.md#the-seventh-reading): all witnesses are wiped, a change is confirmed before their successors are seated, and all gateways then forget it.
+So is [a change that is confirmed while all seats are vacant](vacant-seats-saved-nothing.md).
 
 **What was tried.** [Quorums of four witnesses of five](../losses-without-a-fix.md#larger-quorums), against witnesses that are resumed with a gateway. They let one rack stop the catalog.
 

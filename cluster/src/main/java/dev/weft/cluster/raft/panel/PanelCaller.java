@@ -68,7 +68,10 @@ public final class PanelCaller {
                 worker -> {
                     Enrolment enrolment = worker.getValue();
                     Showing showing = new Showing(
-                            clusterId.get(), enrolment.token(), enrolment.state().witnessed().last(), confirmed);
+                            clusterId.get(),
+                            enrolment.token(),
+                            enrolment.state().witnessed().last(),
+                            confirmed);
                     return rpc.call(
                             worker.getKey(), WitnessSeat.CATCH_UP, new CatchingUp(enrolment.start(), showing), TIMEOUT);
                 },
@@ -90,7 +93,10 @@ public final class PanelCaller {
     public Map<Seat, Answer> promises(Collection<Seat> seats, long term) {
         List<Incarnation> known = term == 0 ? List.of() : incarnations.all();
         return FanOut.ask(
-                seats, Function.identity(), seat -> promise(seat, new Promise(clusterId.get(), seat.token(), term, Promise.NO_BALLOT, known)), threads);
+                seats,
+                Function.identity(),
+                seat -> promise(seat, new Promise(clusterId.get(), seat.token(), term, Promise.NO_BALLOT, known)),
+                threads);
     }
 
     private Answer promise(Seat seat, Promise promise) {
@@ -116,6 +122,9 @@ public final class PanelCaller {
 
     public Answer record(Seat seat, EntryId replaced, EntryId entry) {
         return answerIn(rpc.call(
-                placeOf(seat), WitnessSeat.RECORD, new Showing(clusterId.get(), seat.token(), replaced, entry), RECORD_TIMEOUT));
+                placeOf(seat),
+                WitnessSeat.RECORD,
+                new Showing(clusterId.get(), seat.token(), replaced, entry),
+                RECORD_TIMEOUT));
     }
 }

@@ -152,7 +152,8 @@ public record Quorum(Voters voters, List<Panel> panels) {
         return highest(Stream.concat(synced.values().stream(), vouched.values().stream()), index -> {
             Map<Seat, Word> words = new HashMap<>(otherwise);
             reaching(vouched, index)
-                    .forEach(seat -> words.put(seat, requireNonNull(heard.get(seat)).assent()));
+                    .forEach(seat ->
+                            words.put(seat, requireNonNull(heard.get(seat)).assent()));
             return isMet(reaching(synced, index), words);
         });
     }

@@ -8,9 +8,7 @@ import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.PanelCaller;
 import dev.weft.cluster.raft.panel.Quorum;
-import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
-import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import java.time.Duration;
 import java.util.HashMap;
@@ -116,7 +114,8 @@ final class CommitGate {
     }
 
     private Set<Seat> silent() {
-        return Set.copyOf(Sets.union(failing, Maps.filterValues(calls, Deadline::passed).keySet()));
+        return Set.copyOf(
+                Sets.union(failing, Maps.filterValues(calls, Deadline::passed).keySet()));
     }
 
     /** Looks again as time passes, for as long as entries keep waiting. */
@@ -146,7 +145,9 @@ final class CommitGate {
             }
             if (upholds && !calls.containsKey(seat) && known.vouchesUpTo(term, replica.log()) < entry.index()) {
                 calls.put(seat, Deadline.after(PanelCaller.PATIENCE));
-                replica.witnesses().threads().execute(() -> show(seat, known.witnessed().last(), entry));
+                replica.witnesses()
+                        .threads()
+                        .execute(() -> show(seat, known.witnessed().last(), entry));
             }
         }
         if (pending != null && pending.heldUpFrom.passed()) {
@@ -170,7 +171,8 @@ final class CommitGate {
             Optional<Answer> answer = ask(seat, replaced, entry);
             answer.ifPresent(said -> replica.heardAsLeader(term, said));
             // A node of another cluster answers, but never takes an entry.
-            boolean fails = answer.map(said -> said.vacant() && said.witnessed().last().term() < term)
+            boolean fails = answer.map(
+                            said -> said.vacant() && said.witnessed().last().term() < term)
                     .orElse(true);
             if (fails) {
                 update(() -> failing.add(seat));

@@ -67,10 +67,7 @@ final class WitnessSeatTest {
 
         assertThat(slow.promise(promise(token, 6)).witnessed()).isEqualTo(new Witnessed(5, SHOWN));
         assertThat(file).hasBinaryContent(afterTheFirst);
-        assertThat(seatAt(file, "node")
-                        .promise(promise(token, 6))
-                        .witnessed()
-                        .term())
+        assertThat(seatAt(file, "node").promise(promise(token, 6)).witnessed().term())
                 .isGreaterThanOrEqualTo(6);
     }
 
@@ -81,7 +78,9 @@ final class WitnessSeatTest {
                         .witnessed()
                         .last())
                 .isEqualTo(SHOWN);
-        assertThat(seat.record(new Showing("cluster", token, SHOWN, next)).witnessed().last())
+        assertThat(seat.record(new Showing("cluster", token, SHOWN, next))
+                        .witnessed()
+                        .last())
                 .isEqualTo(next);
     }
 
@@ -99,8 +98,7 @@ final class WitnessSeatTest {
 
     private void assertThatTheSeatIsLost(WitnessSeat restarted) throws IOException {
         assertThat(restarted.enrol().token()).isNotEqualTo(token);
-        assertThat(restarted.promise(promise(token, 5)))
-                .isEqualTo(Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE));
+        assertThat(restarted.promise(promise(token, 5))).isEqualTo(Answer.ofVacancy(Witnessed.NOTHING, EntryId.NONE));
     }
 
     @Test
@@ -140,8 +138,14 @@ final class WitnessSeatTest {
     @Test
     void oneElectionMayAskANodeForTwoSeatsAndItsRivalForNone() throws IOException {
         seat.promise(new Promise("cluster", token + 1, 5, 71, List.of()));
-        assertThat(seat.promise(new Promise("cluster", token, 5, 71, List.of())).witnessed().term()).isLessThan(5);
-        assertThat(seat.promise(new Promise("cluster", token, 5, 72, List.of())).witnessed().term()).isEqualTo(5);
+        assertThat(seat.promise(new Promise("cluster", token, 5, 71, List.of()))
+                        .witnessed()
+                        .term())
+                .isLessThan(5);
+        assertThat(seat.promise(new Promise("cluster", token, 5, 72, List.of()))
+                        .witnessed()
+                        .term())
+                .isEqualTo(5);
     }
 
     private WitnessSeat newcomerIn(String cluster) {

@@ -45,7 +45,9 @@ final class ModelCandidate {
                 quorum.disownedAfter(memory.log, memory.commit, forked, round.witnessed)
                         .ifPresent(self::stopAsForgetful);
             }
-            round.answers.values().forEach(said -> self.heardOfTerm(said.witnessed().termAfter(memory.term)));
+            round.answers
+                    .values()
+                    .forEach(said -> self.heardOfTerm(said.witnessed().termAfter(memory.term)));
         } else if (round.purpose == Purpose.PRE_VOTE) {
             if (self.world.voters.isMajority(round.supporting)) {
                 memory.term = memory.knownTerm() + 1;

@@ -2,7 +2,6 @@ package dev.weft.cluster.raft;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Maps;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.ModelGateway.Receipt;
 import dev.weft.cluster.raft.ModelLog.Entry;

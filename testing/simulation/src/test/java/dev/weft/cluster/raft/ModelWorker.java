@@ -7,7 +7,6 @@ import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** A worker in the model, which does what {@code WitnessSeat} does. */
 final class ModelWorker extends ModelNode {

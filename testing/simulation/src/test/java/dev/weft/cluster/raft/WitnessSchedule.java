@@ -107,8 +107,7 @@ final class WitnessSchedule {
             case RESUMED_BESIDE_A_SIXTH_VOTE -> new ModelWorld(random, plant, 5, pick(List.of(1, 2)));
             case TWO_RESUMED_BESIDE_A_PAIR -> new ModelWorld(random, plant, 5, 2);
             case MOST_ON_OLD_DISKS_BESIDE_A_PAIR -> new ModelWorld(random, plant, pick(List.of(3, 3, 5)), 2);
-            case MOST_FORGET_AS_SEATS_ARE_REPLACED,
-                    A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO ->
+            case MOST_FORGET_AS_SEATS_ARE_REPLACED, A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO ->
                 new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(3, 3, 5)));
             case A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO ->
                 new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(4, 4, 6, 8)));
