@@ -64,7 +64,7 @@ We first blamed the short stretch of thinning with which each night begins, but 
 | The shares | Thinned for 80 batches, then uniform | 0.84, 0.88 | 0.03127, 0.03071 |
 
 It comes with the start at the shares, and with neither the thinning nor the turns. Our guess is that Muon, whose steps have one size, undercounts a class that has about one row in a batch, and that a bias which starts far too high makes up for it.
-Batches of 4,096 do not show it. Nothing was built against it.
+Batches of 4,096 do not show it. [The mend](#few-rare-rows-in-a-batch) came later.
 
 **The tables of the benchmarks,** as AUC, for three seeds and a test set of our own. The others have no such class.
 
@@ -96,9 +96,53 @@ All ran on three nodes, on a busy AMD Zen 5.
 Part of the low probabilities comes from the average of the weights. With a label of 0.5% and the defaults, 17 versions of two seeds predicted 0.89 times the positives. The same runs without `average_iterations` gave 0.95, but swung from 0.71 to 1.10.
 So noisy logits are nearly calibrated, and their mean is too low. The gap closed to 0.96 by step 3,200. `'equal'` swung from 0.66 to 1.39.
 
+## Few rare rows in a batch
+
+We rebuilt the default network and its recipe in NumPy, without the bins, to see the live weights beside their average. These are predicted over actual positives in batches of 256, for two or three seeds.
+The live weights are measured on batches 401 to 800, and the average after the last.
+
+| Rare rows in a batch | Start and optimizer | Live | Averaged |
+|--:|---|---|---|
+| 1.3 | Biases at 0, uniform, Muon | 1.12 to 1.15 | 0.98 to 1.02 |
+| 1.3 | The shares, uniform, Muon | 0.94 to 0.99 | 0.87 |
+| 1.3 | The shares, thinned, Muon | 0.95 to 0.97 | 0.86 to 0.87 |
+| 1.3 | The shares, thinned, Adam | 1.01 | 0.89 to 0.98 |
+| 0.25 | The shares, thinned, Muon | 0.69 to 0.88 | 0.46 to 0.56 |
+| 0.25 | The shares, thinned, Adam | 0.99 to 1.05 | 0.76 to 1.09 |
+| 5 | The shares, thinned, Muon | 0.97 to 0.98 | 0.88 to 0.95 |
+| 13 | The shares, thinned, Muon | 0.99 to 1.00 | 0.93 to 0.98 |
+
+So the thinning is innocent, and the shares only uncover two faults.
+
+- **Muon undercounts.** Its step is as long after a batch without a rare row as after one with three. Adam's live weights are right.
+- **The average is lower than its parts.** A rare class's probability is the exponential of its logit, so noisy logits that are right on average have a mean that is too low. The noise grows with the rate, and with fewer rare rows.
+
+Biases at 0 hide both by a third fault: their live weights predict too much for thousands of steps. We suppose that the first, huge gradients linger in Adam's second moment, and slow the layers that would correct it.
+
+Then we tried the cures in Weft, on two nodes, on the noisy label of 0.5%. The range is of three seeds, after 200, 400, 800 and 2,400 batches of 256.
+
+| Option | Predicted over actual | Mean miss | Loss after 40, 200 and 2,400 batches |
+|---|---|--:|---|
+| `'equal'` | 0.84 to 1.10 | 5.8% | 0.0480, 0.0310, 0.0302 |
+| By class, as it was | 0.83 to 0.95 | 11.4% | 0.0298, 0.0309, 0.0301 |
+| Without the shares, two seeds | 0.93 to 1.03, but 1.8 after 40 | 2.8% | 0.0316, 0.0307, 0.0307 |
+| Adam at 0.003 | 0.91 to 0.99 | 4.6% | not measured, 0.0304, 0.0300 |
+| **Adam at 0.001** | 0.94 to 1.01 | 3.3% | 0.0302, 0.0299, 0.0298 |
+
+Dropping the shares would have been simplest, but it ended with a worse loss than uniform rows. We then took Adam alone for the cure, and a label of 0.19% proved us wrong.
+After 400 batches, three seeds gave 0.78 to 0.87 as it was, 0.84 to 0.92 with Adam, 0.88 to 0.91 at 0.001, and 0.93 to 0.97 at 0.0005. `'equal'` gave 0.69, 0.83 and 1.19.
+
+So a new model that is drawn by class, and leaves its optimizer to Weft, gets Adam if some class has under 16 rows in a uniform batch. If all its rare classes together have so few, the rate falls with their root, as it would for a smaller batch, to 0.0005 at the least.
+The 16 lies between the 13 above and the 20 that were sound in batches of 4,096. Whoever names Muon for such a batch gets it, with biases at 0.
+
+The price is a slower start where the label is nearly certain. With one seed and 0.001, its loss after 40 batches was 0.0208, where it had been 0.0140 and `'equal'` has 0.0382. From 200 batches on it was the lowest of the three.
+One stray class is enough to cost a model Muon. We measured no label with several rare classes.
+
 ## What is left
 
-- With about one rare row in a batch, probabilities are 10 to 20% too low once the chances are equal.
+- With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
+- The recipe is chosen at `CREATE MODEL`. A label that grows rarer later, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
+- In NumPy, equal chances with Muon predicted 0.4 to 0.7 of a label of 0.1% after 1,600 batches. Models that are not drawn by class keep that recipe.
 - No network of `desk`'s size was tried, and no label with many classes.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.

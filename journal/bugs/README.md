@@ -393,6 +393,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | LOSS | [Replacing a model took away its tagged versions, grants and schedule without a word](replacing-a-model-dropped-its-tags.md) |  | fixed |
 | WRONG | [A refit left the first biases at the shares of the old classes](first-biases-kept-the-old-classes.md) |  | fixed |
+| WRONG | [With few rare rows in a batch, their class was predicted too low](rare-class-was-predicted-too-low.md) |  | fixed |
 | WRONG | [A class moved after a restore and a refit, and refits passed the limit of classes](a-class-moved-after-a-restore.md) | T4, V12 | fixed |
 | WRONG | [After a refit that added a column, a night whose label had leaked into an old one was published](a-new-column-excused-a-leak-into-an-old-one.md) |  | fixed |
 | WRONG | [A refit that added a column let a night with wrong labels be published](a-new-column-excused-wrong-labels.md) |  | fixed |

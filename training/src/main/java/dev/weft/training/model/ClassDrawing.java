@@ -1,10 +1,15 @@
 package dev.weft.training.model;
 
 import dev.weft.language.network.ClassShares;
+import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.PredictionTarget.ClassSize;
 import dev.weft.training.source.ClassChances;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 
@@ -21,6 +26,12 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
 
     /** A smaller source has used its rare rows up within a few batches, and one of three lost by it. See journal/drawing-by-class.md. */
     private static final long ROWS_MIN = 10_000;
+
+    /** With fewer rare rows in a batch, the usual recipe predicts their class too low. The same entry has the figures. */
+    private static final int RARE_ROWS_ENOUGH = 16;
+
+    /** The rate falls no further below this many, since the thinned batches must still be learned from. */
+    private static final double RARE_ROWS_MIN = 0.5;
 
     private static final double CHANCE_MIN = 1e-12;
 
@@ -65,6 +76,44 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
         return encoding.rows() >= ROWS_MIN
                 && encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
                 && !ClassChances.AUTO.of(classes, classes.fittedWeights()).isEmpty();
+    }
+
+    /**
+     * What changes in the recipe where a batch has few rare rows, once the chances are equal. Muon's steps have one size, so it
+     * undercounts those rows. And they make the logits noisy, whose average then gives too low a probability.
+     *
+     * @param given the options that the model's statement names, which stay
+     */
+    static Map<String, Object> recipeFor(
+            ModelOptions options, PredictionTarget.Classes classes, Map<String, Object> given) {
+        Map<String, Object> changes = new HashMap<>();
+        if (!options.drawsByClass() || !OptimizerOptions.leaveTheChoice(given)) {
+            return changes;
+        }
+        if (starvesMuon(options, classes)) {
+            changes.put("optimizer", "adam");
+        }
+        DoubleSummaryStatistics rows = rowsInABatch(options, classes);
+        double rare = rows.getSum() - rows.getMax();
+        if (rows.getCount() > 1 && rare < RARE_ROWS_ENOUGH && !given.containsKey("learning_rate")) {
+            double rate = options.learningRate() * Math.sqrt(Math.max(rare, RARE_ROWS_MIN) / RARE_ROWS_ENOUGH);
+            changes.put("learning_rate", Math.round(rate * 1e4) / 1e4);
+        }
+        return changes;
+    }
+
+    static boolean starvesMuon(ModelOptions options, PredictionTarget.Classes classes) {
+        return options.optimization().orElseThrow().optimizer() == Optimizer.MUON
+                && rowsInABatch(options, classes).getMin() < RARE_ROWS_ENOUGH;
+    }
+
+    /** Of each class that has any, with equal chances. */
+    private static DoubleSummaryStatistics rowsInABatch(ModelOptions options, PredictionTarget.Classes classes) {
+        double all = classes.fitted().stream().mapToLong(ClassSize::rows).sum();
+        return classes.fitted().stream()
+                .filter(size -> size.rows() > 0)
+                .mapToDouble(size -> size.rows() / all * options.batchSize())
+                .summaryStatistics();
     }
 
     boolean isUnequal() {

@@ -72,10 +72,20 @@ public record ModelDefinition(
                 .orElse(this);
     }
 
-    /** A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise. */
-    public ModelDefinition drawingFrom(Encoding encoding) {
-        boolean suited = options.network().isPresent() && options.drawing().isEmpty() && ClassDrawing.suits(encoding);
-        return (suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this).startingAtSharesOf(encoding);
+    /**
+     * A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise.
+     *
+     * @param given the options that its statement names
+     */
+    public ModelDefinition drawingFrom(Encoding encoding, Map<String, Object> given) {
+        if (options.network().isEmpty()
+                || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
+            return this;
+        }
+        boolean suited = options.drawing().isEmpty() && ClassDrawing.suits(encoding);
+        ModelDefinition drawn = suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this;
+        return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
+                .startingAtSharesOf(encoding);
     }
 
     /** The shares are kept by position, so they must be taken anew whenever the classes are fitted or moved. */
@@ -85,8 +95,10 @@ public record ModelDefinition(
                 || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
             return this;
         }
-        ModelOptions started = options.startingAt(
-                classes.fitted().isEmpty() ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()));
+        // Biases that start at 0 overrate a rare class for thousands of steps, which makes up for what Muon misses.
+        boolean atZero = classes.fitted().isEmpty() || ClassDrawing.starvesMuon(options, classes);
+        ModelOptions started =
+                options.startingAt(atZero ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()));
         return new ModelDefinition(
                 started, source, started.expansion().orElseThrow(), transform, evenTies, precisionByWidth);
     }

@@ -71,6 +71,12 @@ final class OptimizerOptions {
 
     private OptimizerOptions() {}
 
+    /** Whether a statement's options leave it to Weft which optimizer the model gets. */
+    static boolean leaveTheChoice(Map<String, Object> given) {
+        return !given.containsKey("muon_tile")
+                && Choice.in(new OptionValues(given, List.copyOf(given.keySet()))) == Choice.AUTO;
+    }
+
     static double learningRate(OptionValues values, boolean minimizes) {
         return values.number("learning_rate", rate -> rate >= 0, "a number of at least 0")
                 .orElse(minimizes && Choice.in(values).bringsRecipe() ? RECIPE_RATE : PLAIN_RATE);

@@ -65,6 +65,39 @@ final class DrawingByClassTest {
                 .isCloseTo(loss, within(loss / 10));
     }
 
+    /** The 378 frauds come in every other batch from the seventh iteration on. With Muon at its usual rate, these seeds gave 0.78 to 0.87. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aClassThatManyBatchesLackIsPredictedAtItsRate(int seed) {
+        String inputs = "sin(n) AS a, sin(1.7e0 * n) AS b, sin(2.9e0 * n) AS c";
+        sql.run("""
+                CREATE OR REPLACE MODEL thinned WITH (label = 'fraud', seed = %d) AS
+                SELECT %s, abs(from_big_endian_64(xxhash64(to_big_endian_64(n))) %% 1000) < IF(sin(n) > 0, 3, 1) AS fraud
+                FROM TABLE(sequence(0, 199999)) t(n)""".formatted(seed, inputs));
+        sql.run("TRAIN MODEL thinned FOR 400 ITERATIONS");
+        assertThat(sql.doubleValue("""
+                        SELECT sum(probabilities[2]) * 100 / 378
+                        FROM TABLE(predict('thinned', TABLE(SELECT %s FROM TABLE(sequence(200000, 201999)) t(n)), 400))""".formatted(inputs))).isCloseTo(1, within(0.1));
+    }
+
+    /** A batch of 256 has 7.7 lost parcels. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        ""                                          | adam | 0.0021 | true
+        , batch_size = 64                           | adam | 0.001  | true
+        , batch_size = 1024                         | muon | 0.003  | true
+        , optimizer = 'auto', learning_rate = 0.004 | adam | 0.004  | true
+        , optimizer = 'muon'                        | muon | 0.003  | false
+        , class_chances = 'equal'                   | muon | 0.003  | false""")
+    void fewRareRowsChangeOnlyWhatNobodyNamed(String options, String optimizer, String rate, boolean startsAtShares) {
+        create(options);
+        assertThat((String) sql.value("SHOW CREATE MODEL thinned"))
+                .contains("optimizer = '" + optimizer + "'", "learning_rate = " + rate + ",");
+        fingerprintAt(0);
+        assertThat(sql.doubleValue("SELECT total(abs(block)) FROM thinned.biases WHERE layer = 2") > 0)
+                .isEqualTo(startsAtShares);
+    }
+
     @Test
     void theChancesBecomeEqualAtTheSameRowHoweverARunIsCutOrCloned() {
         create("");

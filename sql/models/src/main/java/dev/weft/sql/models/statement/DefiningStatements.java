@@ -134,7 +134,8 @@ final class DefiningStatements {
                     create.model(),
                     UUID.randomUUID().toString(),
                     Instant.now(),
-                    withAffordableChecks(sized.fittedTo(encoding).drawingFrom(encoding), create, encoding),
+                    withAffordableChecks(
+                            sized.fittedTo(encoding).drawingFrom(encoding, create.options()), create, encoding),
                     definition.markedSource().isPresent() ? inputs.beside(fitted.leftOut()) : inputs);
             Model model = limits.plan(context.session().getUser(), () -> {
                 check(written, create.program());
