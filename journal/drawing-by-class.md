@@ -135,6 +135,9 @@ After 400 batches, three seeds gave 0.78 to 0.87 as it was, 0.84 to 0.92 with Ad
 So a new model that is drawn by class, and leaves its optimizer to Weft, gets Adam if some class has under 16 rows in a uniform batch. If all its rare classes together have so few, the rate falls with their root, as it would for a smaller batch, to 0.0005 at the least.
 The 16 lies between the 13 above and the 20 that were sound in batches of 4,096. Whoever names Muon for such a batch gets it, with biases at 0.
 
+As built, that is a rate of 0.0009 for the label of 0.5%, and three seeds gave 0.95 to 1.02 from batch 40 to 6,400. At 6,400, two seeds had given 0.88 and 0.89 before, and `'equal'` gave 0.96 and 0.98.
+But by then the rare rows have come 3.6 times, against 1.6 with `'equal'`, and the loss has risen again: 0.0306 to 0.0308, against 0.0313 before and 0.0302 to 0.0304 with `'equal'`.
+
 The price is a slower start where the label is nearly certain. With one seed and 0.001, its loss after 40 batches was 0.0208, where it had been 0.0140 and `'equal'` has 0.0382. From 200 batches on it was the lowest of the three.
 One stray class is enough to cost a model Muon. We measured no label with several rare classes.
 
