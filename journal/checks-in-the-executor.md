@@ -66,3 +66,6 @@ Someone who did not write it ran four real nodes, with 20,000 held-out rows, an 
 All twelve jobs had the quiet run's fingerprint, losses, early stop and verdict, and none hung. Series, text, a mixed regression, a refit, a widening and a new precision had the loss of `evaluate`, on three and four nodes.
 
 A search with the most held-out rows [nearly filled the leader's heap](bugs/held-out-losses-filled-the-leaders-heap.md). What is remembered is now bounded in bytes for the whole gateway.
+With twelve trials, the leader's arrays of doubles went from 249 MB to 40.
+
+The loss was also that of `evaluate` around a node's joining within an attempt, and on a node that spilled its weights. Spare nodes, and a cut link between two live nodes, were not tried.

@@ -74,7 +74,7 @@ Taking the shift off at the end would be exact only while no addition rounds, wh
 ## A second reader
 
 Someone who did not write it trained five models on the build before, with two nodes, and on this one with four: odd widths in blocks of 100 and 37, a residual network, wide layers and a hand-written program.
-The fingerprints were equal, and a sixth diverged at the same iteration. Programs with NaNs and huge values kept the interpreter's bits under 16 random budgets, windows and retilings, of which `ShortOfMemoryTest` keeps four.
+The fingerprints were equal, also with one node held to AVX2 and one without oneDNN, and a sixth diverged at the same iteration. Programs with NaNs and huge values kept the interpreter's bits under 16 random budgets, windows and retilings, of which `ShortOfMemoryTest` keeps four.
 
 The test of spares needed a narrower model, which hides no worse plan. By the planner's prices the old model went from 116 to 109 ms on two nodes, and from 115 to 102 with a third at a third of the speed. So that node now gains more than the 5% for which a job changes.
 The narrower one takes 93 and 96 ms, and 86 once the third node has 0.58 of the speed, so the test still needs both answers.
