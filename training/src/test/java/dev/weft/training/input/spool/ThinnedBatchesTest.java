@@ -138,7 +138,8 @@ final class ThinnedBatchesTest {
                 Optional.empty(),
                 Optional.empty(),
                 true,
-                new Thinning(new ClassChances(false, new TreeMap<>(Map.of("0", 0.5))), 0, Optional.empty()));
+                new Thinning(new ClassChances(false, new TreeMap<>(Map.of("0", 0.5))), 0, Optional.empty()),
+                Optional.empty());
         Store store = cluster.stores.getFirst();
         Feed feed = cluster.feeds.getFirst().open(weighted, Drawings.NONE);
         int[] ofClasses = new int[3];
