@@ -10,6 +10,6 @@
 
 **Cause.** Any difference between a listing's tag and an answer's counted as a replacement.
 
-**Fix.** After a difference the file is listed again. It passes if it still has the listed tag, and is over ten seconds old. So on such a server all reads that pass come after the last write that could keep the file's time, and the check of that time sees any other.
+**Fix.** After a difference the file is listed again. It passes if it still has the listed tag, and is over ten seconds old. [That was too loose](guard-for-two-tags-passed-other-contents.md), and has been tightened.
 
 **Cost.** Only such a server is asked for the further listing, after each read. It still refuses a file for its first ten seconds.

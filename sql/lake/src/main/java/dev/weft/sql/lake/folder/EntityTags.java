@@ -17,7 +17,7 @@ import java.util.function.BiPredicate;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
@@ -32,7 +32,7 @@ public final class EntityTags implements ExecutionInterceptor {
     /** A file's time is by another machine's clock, so one that seems this old may just have been written. */
     private static final Duration YOUTH = Duration.ofSeconds(10);
 
-    private record Answers(String key, Set<String> tags) {}
+    private record Answers(SdkHttpMethod method, String key, Set<String> tags) {}
 
     /** A listed file's tag. It has none on a file system, nor on some servers. */
     public static Optional<String> of(FileEntry file) {
@@ -50,17 +50,22 @@ public final class EntityTags implements ExecutionInterceptor {
 
     /** Whether a write could still leave a file's time as it is. */
     public static boolean isYoung(FileEntry file) {
-        return file.lastModified().isAfter(Instant.now().minus(YOUTH));
+        return isYoung(file.lastModified(), Instant.now());
+    }
+
+    private static boolean isYoung(Instant written, Instant at) {
+        return written.isAfter(at.minus(YOUTH));
     }
 
     /** Does work that reads a file on this thread, and fails if any of those bytes had another tag, whatever else came of them. */
     public static <T, X extends Throwable> T reading(
             LakeFolder lake, Location file, Optional<String> tag, ScopedValue.CallableOp<T, X> work) throws X {
-        var answers = new Answers(file.path(), new HashSet<>());
+        var answers = new Answers(SdkHttpMethod.GET, file.path(), new HashSet<>());
+        Instant began = Instant.now();
         Runnable check = () -> {
             if (tag.isPresent()
                     && !answers.tags().stream().allMatch(tag.get()::equals)
-                    && !isOldAndStillListed(lake, file, tag.get())) {
+                    && !(isStillListed(lake, file, tag.get()) && isOldAndStillServed(lake, file, answers, began))) {
                 throw changed(file);
             }
         };
@@ -76,17 +81,23 @@ public final class EntityTags implements ExecutionInterceptor {
     }
 
     /**
-     * Some servers list a file with one tag and serve it with another. There only its time shows a replacement, so it must be old at
-     * every read.
+     * Some servers list a file with one tag and serve it with another. There only its time shows a replacement between two reads, so it
+     * must be old when each begins. A tag that is no longer served is that of a replacement which was taken back, or of a stale copy.
      */
-    private static boolean isOldAndStillListed(LakeFolder lake, Location file, String tag) {
+    private static boolean isOldAndStillServed(LakeFolder lake, Location file, Answers read, Instant began) {
+        var current = new Answers(SdkHttpMethod.HEAD, file.path(), new HashSet<>());
+        Instant written = lake.reach(() -> ScopedValue.where(READ, current)
+                .call(() -> lake.files().newInputFile(file).lastModified()));
+        return current.tags().equals(read.tags()) && !isYoung(written, began);
+    }
+
+    private static boolean isStillListed(LakeFolder lake, Location file, String tag) {
         Map<String, String> tags = new HashMap<>();
         return lake.reach(() -> ScopedValue.where(LISTED, tags).call(() -> {
             FileIterator found = lake.files().listFilesStartingFrom(file.parentDirectory(), file.fileName());
             while (found.hasNext()) {
-                FileEntry entry = found.next();
-                if (entry.location().path().equals(file.path())) {
-                    return tag.equals(tags.get(file.path())) && !isYoung(entry);
+                if (found.next().location().path().equals(file.path())) {
+                    return tag.equals(tags.get(file.path()));
                 }
             }
             return false;
@@ -118,8 +129,10 @@ public final class EntityTags implements ExecutionInterceptor {
     public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
         if (READ.isBound()
                 && context.httpResponse().isSuccessful()
-                && context.request() instanceof GetObjectRequest request
-                && request.key().equals(READ.get().key())) {
+                && context.httpRequest().method() == READ.get().method()
+                && context.request()
+                        .getValueForField("Key", String.class)
+                        .equals(Optional.of(READ.get().key()))) {
             context.httpResponse()
                     .firstMatchingHeader("ETag")
                     .flatMap(EntityTags::bare)
