@@ -533,6 +533,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A refit took a passing fault for a query with other rows](refit-took-a-fault-for-other-rows.md) |  | fixed |
 | PROMISE | [A refitted model's export was refused by a model of its own definition](refitted-export-was-refused-by-its-own-definition.md) |  | fixed |
 | PROMISE | [An import took the weights of a series with other channels](import-took-a-series-with-other-channels.md) |  | fixed |
+| PROMISE | [A model with the most checkpoints could no longer train on the smallest gateway](most-checkpoints-no-longer-fitted-the-smallest-gateway.md) |  | fixed |
 | PROMISE | [`TRAIN` is refused when a column's new type changes only the rounding of a derived vector](rounding-of-a-vector-refuses-training.md) |  | fixed |
 | PROMISE | [Sound nights can be withheld after a refit that adds weights or derives a feature otherwise](rows-from-before-a-refit-withhold-sound-nights.md) |  | fixed |
 | PROMISE | [Iterations that moved no weight published the initial ones](unchanged-weights-were-published.md) | T12, S5 | fixed |

@@ -7,6 +7,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.model.Model;
+import dev.weft.training.source.ClassChances;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Versions;
 import java.util.List;
@@ -17,7 +18,10 @@ import java.util.stream.Stream;
 /** What a model takes of the catalog. A job's commits are never refused, so the room for them is counted from its start. */
 public final class ModelFootprint {
     /** More than the record of one version takes, with its key. */
-    static final int VERSION_BYTES = 832;
+    private static final int VERSION_BYTES = 800;
+
+    /** What the count of one thinned class's rows may add to that. */
+    private static final int THINNED_CLASS_BYTES = 32;
 
     /** Most trials have only a first round, with a job, a best version and a last one. */
     private static final int RECORDS_OF_A_TRIAL = 3;
@@ -44,13 +48,20 @@ public final class ModelFootprint {
                 .collect(Collectors.toMap(job -> job.terms().model(), job -> bytesToCome(snapshot, job), Long::sum));
     }
 
+    static int versionBytes(ClassChances chances) {
+        return VERSION_BYTES
+                + THINNED_CLASS_BYTES
+                        * (chances.automatic() ? 1 : chances.given().size());
+    }
+
     private static long bytesToCome(Snapshot snapshot, Job job) {
         TrainingRecipe recipe = job.recipe().orElseThrow();
+        Model model = recipe.model();
+        int versionBytes = versionBytes(model.options().classChances());
         if (job.search().isPresent()) {
             long trials = job.search().get().trials().size();
-            return (trials + 1) * RECORDS_OF_A_TRIAL * (RECIPE_BYTES.getUnchecked(recipe) + VERSION_BYTES);
+            return (trials + 1) * RECORDS_OF_A_TRIAL * (RECIPE_BYTES.getUnchecked(recipe) + versionBytes);
         }
-        Model model = recipe.model();
         long places =
                 model.options().keepVersions() - Versions.all(snapshot, model).size();
         long iterations =
@@ -59,6 +70,6 @@ public final class ModelFootprint {
         long versions = Math.max(
                 0, Math.min(places, iterations / Math.max(1, job.terms().commitEvery())));
         // Its last version may be kept as the end of a job, besides the checkpoints.
-        return RECIPE_BYTES.getUnchecked(recipe) + (versions + 1) * VERSION_BYTES;
+        return RECIPE_BYTES.getUnchecked(recipe) + (versions + 1) * versionBytes;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.cluster.base.Json;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
+import dev.weft.training.source.ClassChances;
 import dev.weft.training.source.DrawnRows;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.Standing;
@@ -49,12 +50,15 @@ final class ModelFootprintTest {
         String json = Json.write(checkpoint);
 
         assertThat(Json.read(json, Version.class)).isEqualTo(checkpoint);
-        assertThat(json.length() + KEY_AND_ROOTS_BYTES).isLessThanOrEqualTo(ModelFootprint.VERSION_BYTES);
+        assertThat(json.length() + KEY_AND_ROOTS_BYTES)
+                .isLessThanOrEqualTo(ModelFootprint.versionBytes(ClassChances.AUTO));
+        assertThat(Json.write(checkpoint.having(Optional.empty())).length() + KEY_AND_ROOTS_BYTES)
+                .isLessThanOrEqualTo(ModelFootprint.versionBytes(ClassChances.EQUAL));
     }
 
-    /** The smallest heap lets a user own 8 MiB of the catalog. */
+    /** A user may own a 64th of the heap, and the serial collector leaves 494 MB of the smallest. */
     @Test
     void theMostCheckpointsThatAModelMayKeepFitTheSmallestGateway() {
-        assertThat(10_000L * ModelFootprint.VERSION_BYTES).isLessThan(8 << 20);
+        assertThat(10_000L * ModelFootprint.versionBytes(ClassChances.EQUAL)).isLessThan((494 << 20) / 64);
     }
 }
