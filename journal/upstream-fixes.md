@@ -96,4 +96,4 @@ Someone who did not write the mends tried them.
 | `cosine_similarity` of maps, and `inverse_beta_cdf` | Maps are scaled as arrays are. The inverse halves the range of a double's bits 62 times. Of twelve known quantiles, five were right to eleven digits before, and all are now |
 | The new code and tests beside Trino's fixes, by reading and by runs of six equal words | The beginning of a day and `$history` followed Trino's steps, and about twenty examples, three messages and a comment were Trino's or nearly so. They were written anew. What is still alike is a rule or a single call: the places of a quotient, the limits of the beta distribution, a clamp, and `BigInteger` for a padded decimal |
 
-`FullHeapTest` used `beta_cdf` of 1e30 for a loop that never leaves a library, and that call is now refused. It nests very many of the slowest calls that are left, within one row. That is weaker, since the lambdas' own checkpoints can stop it too. Nobody else has checked the change.
+`FullHeapTest` used `beta_cdf` of 1e30 for a loop that never leaves a library, and that call is now refused. It nests very many of the slowest calls that are left, within one row. That is weaker, since the lambdas' own checkpoints can stop it too. [A second reader](promise-checks.md) agreed, and `CheckpointAgentTest` now stops the library's own loop.

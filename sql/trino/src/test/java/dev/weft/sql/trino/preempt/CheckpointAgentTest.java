@@ -3,6 +3,7 @@ package dev.weft.sql.trino.preempt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import com.google.common.reflect.ClassPath;
 import dev.weft.sql.preempt.CheckpointAgent;
 import io.trino.likematcher.LikeMatcher;
@@ -13,6 +14,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.reflect.Method;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -66,6 +68,39 @@ final class CheckpointAgentTest {
     void anEmptyLoopStops() {
         assertThatThrownBy(() -> runInterrupted(endlessLoopAfter(0)))
                 .hasRootCauseInstanceOf(CancellationException.class);
+    }
+
+    /** It would loop two billion times. No function of SQL lets such parameters through, so no query can show this. */
+    @Test
+    void aLoopInTheLibraryOfDistributionsStops() throws ReflectiveOperationException {
+        Method beta = new ClassLoader(CheckpointAgent.class.getClassLoader()) {
+            @Override
+            protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+                if (!name.startsWith("org.apache.commons.math3.")) {
+                    return super.loadClass(name, resolve);
+                }
+                if (findLoadedClass(name) instanceof Class<?> loaded) {
+                    return loaded;
+                }
+                try {
+                    byte[] plain = Resources.toByteArray(Resources.getResource(name.replace('.', '/') + ".class"));
+                    byte[] code = Objects.requireNonNullElse(transformed(name, plain), plain);
+                    return defineClass(name, code, 0, code.length);
+                } catch (IOException e) {
+                    throw new ClassNotFoundException(name, e);
+                }
+            }
+        }.loadClass("org.apache.commons.math3.special.Beta")
+                .getMethod("regularizedBeta", double.class, double.class, double.class);
+        assertThat((double) beta.invoke(null, 0.5, 20, 20)).isBetween(0.499, 0.501);
+
+        Thread.currentThread().interrupt();
+        try {
+            assertThatThrownBy(() -> beta.invoke(null, 0.5, 1e30, 1e30))
+                    .hasRootCauseInstanceOf(CancellationException.class);
+        } finally {
+            Thread.interrupted();
+        }
     }
 
     @Test
