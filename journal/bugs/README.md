@@ -640,6 +640,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An attached file that was replaced within its second was read in silence](file-replaced-within-its-second-was-read.md) |  | fixed |
 | PROMISE | [A server that lists other ETags than it serves could not be read](server-with-two-tags-was-unreadable.md) |  | fixed |
 | WRONG | [The allowance for a server with two ETags passed the bytes of another file](guard-for-two-tags-passed-other-contents.md) |  | fixed |
+| WRONG | [`t_cdf(1, 1e16)` was 0.5](t-distribution-lost-its-digits.md) |  | fixed |
 | WRONG | [An attached folder read joined files of Parquet as the first one alone](attached-folder-read-joined-files-as-the-first.md) | D208 | fixed |
 | WRONG | [A filter on an attached folder lost the pages in which Polars had written a NaN](filter-lost-polars-pages-with-a-nan.md) | D201 | fixed |
 | WRONG | [A filter skipped a file of Polars by the false bounds in an Iceberg manifest](manifest-repeated-polars-false-bounds.md) |  | fixed |

@@ -41,6 +41,13 @@ SELECT format_number(1e20) AS large, format_number(nan()) AS nan, format_number(
 
 SELECT beta_cdf(3e16, 3e16, 0.5);
 > ERROR: A beta distribution cannot be computed for a parameter below 1e-150 or above 1e12
+SELECT round(t_cdf(1, 1), 9) AS share, round(t_pdf(0, 1) * pi(), 9) AS density;
+> share | density
+> 0.75 | 1.0
+SELECT t_cdf(1, 1e16);
+> ERROR: A t distribution cannot be computed for over 1e12 degrees of freedom; use the normal distribution
+SELECT t_pdf(1, 1e16);
+> ERROR: A t distribution cannot be computed for over 1e12 degrees of freedom; use the normal distribution
 SELECT width_bucket(-7e0, ARRAY[-20e0, NULL, 30e0, 40e0]);
 > ERROR: A bin cannot be NULL
 SELECT values_at_quantiles(tdigest_agg(x), ARRAY[NULL, 0.5]) FROM (VALUES 1e0) t(x);

@@ -166,6 +166,25 @@ public final class NumberMends {
     }
 
     @Fault(
+            is = "`t_cdf` and `t_pdf` lose all digits at huge degrees of freedom",
+            cure = "They refuse those",
+            test = "numbers")
+    @Mend(value = "operator/scalar/MathFunctions.tCdf", since = 5)
+    public static double student(MethodHandle original, double value, double freedom) throws Throwable {
+        checkCondition(
+                !(freedom > 1e12),
+                INVALID_FUNCTION_ARGUMENT,
+                "A t distribution cannot be computed for over 1e12 degrees of freedom; use the normal distribution");
+        return (double) original.invokeExact(value, freedom);
+    }
+
+    @Fault.SameAs("NumberMends.student")
+    @Mend(value = "operator/scalar/MathFunctions.tPdf", since = 5)
+    public static double studentDensity(MethodHandle original, double value, double freedom) throws Throwable {
+        return student(original, value, freedom);
+    }
+
+    @Fault(
             is = "`format_number` gives 9223Q for all that is larger, and 0 for NaN",
             cure = "It writes them out",
             test = "numbers")
