@@ -70,13 +70,14 @@ final class CheckpointAgentTest {
                 .hasRootCauseInstanceOf(CancellationException.class);
     }
 
-    /** It would loop two billion times. No function of SQL lets such parameters through, so no query can show this. */
+    /** It would loop two billion times. A query's call is refused before that, so Trino's own function is called here. */
     @Test
     void aLoopInTheLibraryOfDistributionsStops() throws ReflectiveOperationException {
+        String caller = "io.trino.operator.scalar.MathFunctions";
         Method beta = new ClassLoader(CheckpointAgent.class.getClassLoader()) {
             @Override
             protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-                if (!name.startsWith("org.apache.commons.math3.")) {
+                if (!name.startsWith("org.apache.commons.math3.") && !name.equals(caller)) {
                     return super.loadClass(name, resolve);
                 }
                 if (findLoadedClass(name) instanceof Class<?> loaded) {
@@ -84,19 +85,19 @@ final class CheckpointAgentTest {
                 }
                 try {
                     byte[] plain = Resources.toByteArray(Resources.getResource(name.replace('.', '/') + ".class"));
-                    byte[] code = Objects.requireNonNullElse(transformed(name, plain), plain);
+                    byte[] code =
+                            name.equals(caller) ? plain : Objects.requireNonNullElse(transformed(name, plain), plain);
                     return defineClass(name, code, 0, code.length);
                 } catch (IOException e) {
                     throw new ClassNotFoundException(name, e);
                 }
             }
-        }.loadClass("org.apache.commons.math3.special.Beta")
-                .getMethod("regularizedBeta", double.class, double.class, double.class);
-        assertThat((double) beta.invoke(null, 0.5, 20, 20)).isBetween(0.499, 0.501);
+        }.loadClass(caller).getMethod("betaCdf", double.class, double.class, double.class);
+        assertThat((double) beta.invoke(null, 20, 20, 0.5)).isBetween(0.499, 0.501);
 
         Thread.currentThread().interrupt();
         try {
-            assertThatThrownBy(() -> beta.invoke(null, 0.5, 1e30, 1e30))
+            assertThatThrownBy(() -> beta.invoke(null, 1e30, 1e30, 0.5))
                     .hasRootCauseInstanceOf(CancellationException.class);
         } finally {
             Thread.interrupted();
