@@ -530,3 +530,33 @@ The third had an old and a mislaid disk, two gateways down, a long kill, cuts, r
 - Seed 9654827 missed both targets, with 25 s for a commit and 12 s for a read. The visitors that try its guests' rights got "Error fetching next" 510 times, also before the fault. No rule objected, and that was not traced.
 
 While a gateway was away, we also sent a few queries of `system.nodes` that are in no record.
+
+## The check of 88862a3e
+
+Someone who had written none of the system ran these on one build, beside the whole suite, at a load of 150 to 250. **They are short and thin.** None showed lost data or a wrong answer.
+None has had the later commits, among them the changes to vacant seats and the three mends below, and none had more than four workers.
+
+| Run, with gateways and workers | Seed | Faults | Statements confirmed | Outcome |
+|---|--:|--:|--:|---|
+| The outside checker, 3 and 2, 480 s | 4592630 | 21 | 6,909 of 9,597 | All 45 rules that had something to judge held. No disk was lost, and there was no cold start |
+| The outside checker, 1 and 4, 330 s | 3449996 | 20 | 2,505 of 11,650 | All 46 held. All nodes were killed once, and the gateway stayed down for 74 s, after which a commit took 13 s more. No disk was lost |
+| `weft faults`, with a model's option that does not exist | 6011221 | 0 | | Ended by hand after 7 s |
+| `weft faults --nodes 5 --memory 1200M --seconds 360 --releases --width 256 --iterations 100 --commit-every 5`, in `int8` | 2355785 | 0 | 12 of 112 | **It could not begin,** because of [a new bug](bugs/most-checkpoints-no-longer-fitted-the-smallest-gateway.md). It was not repeated with the mend |
+| The same with the default of 2 GB | 2355785 | 8 | 4,136 of 4,748 | **`RECOVERS` broke once.** The other 23 were kept |
+
+- **The lead moved while only clients misbehaved.** The leader sent nothing for 1.5 s, and its collections then took up to 3.6 s. The other gateways' took up to 1.2 s. We suspect the load, did not show it, and changed nothing. Reads also missed their target there, with 15 s.
+- In that run a storm of a wiped gateway, a paused leader and a drain took 122 s to heal. The wiped gateway needed over a minute to start. The longest time without a read after a storm was 79 s.
+- The machine lacked xfsprogs, so `weft faults` had no cuts, no loss of power and no full disk.
+- Seed 4592630 missed one target: 54 s without a commit after the leader's pause. Resets and a split of 21 s fell into that time.
+- Of the scripts of 45dc9e81 on wrong answers, A202, A203, A204, D201, D202, D203, D204, D205, D206, D207 and D208 hold. The others were not run, for want of time, and A205 for want of sqlglot.
+
+### Two changes, read by someone who did not write them
+
+**The allowance for a server with two ETags (c7096b5e) was too loose.** It is right that such a server must be readable, and a lasting replacement on an honest server was still refused. But [three kinds of read passed that should not](bugs/guard-for-two-tags-passed-other-contents.md). The reader mended that, and nobody else has read the mend. 88862a3e has only that bug's row in the index.
+
+**`FullHeapTest.aLoopOverNumbers...` had become weaker, and nothing made up for it.** Each of its calls takes about 25 ms, so the lambdas' checkpoints suffice, and no test named the library. It still checks the flag for safepoints, but no longer what that does.
+`CheckpointAgentTest.aLoopInTheLibraryOfDistributionsStops` now interrupts the old loop of two billion rounds, and fails if the library gets no checkpoints.
+
+- Our first idea was to spin in `t_cdf` of 1e30, which had the same loop. That showed [a wrong answer](bugs/t-distribution-lost-its-digits.md), so the call is now refused too.
+- Our first test called the library directly and never stopped, since a checkpoint only stops what the engine has called.
+- The hostile clients' `LOOP_IN_A_LIBRARY` is refused at once, and so strains nothing. It is unchanged.
