@@ -53,3 +53,11 @@ All 659 answers were right.
 So a design must be judged on uneven machines too, whose slow ones change every few seconds. Work that needs no weight has to move within an iteration, a node should be left out only if that has paid before, and training should not stand for the save that precedes it.
 
 **Wrong guesses.** We expected five minutes, from the earlier run, and so lost the check. We also expected the disks to show in the saves. They were busy for 3% of the time.
+
+## A hundred machines, after the turns and the grids
+
+Every gain of [the turns and lined-up grids](turns-and-grids.md) is simulated, and one machine has neither slow links nor a hundred nodes' tails. `quarter` is the smallest workload that gets such grids with the user's share of weights on each node. So we ask of 100 machines of four cores:
+
+1. How many rows a second does this build train, against 45dc9e81 in turn on the same machines?
+2. Where does its iteration wait now?
+3. What do a check of held-out rows, a kill and the job's end cost there, and are the bits the same after the kill?
