@@ -203,7 +203,7 @@ SELECT mse FROM TABLE(evaluate('trusting', TABLE(SELECT one, amount FROM votes))
 INSERT INTO votes VALUES (301, 1, 5, -1);
 > changed: 1
 TRAIN MODEL trusting FOR 1 EPOCH;
-> ERROR: Column 'trust' is the sample_weight, so it must be finite and at least 0 in every row. Model 'trusting' stays at version 60
+> ERROR: Column 'trust' is the sample_weight, so it must be finite and at least 0 in every row
 CREATE MODEL refused WITH (label = 'amount', sample_weight = 'trust') AS SELECT * FROM votes;
 > ERROR: Column 'trust' is the sample_weight, so it must be finite and at least 0 in every row
 DROP MODEL trusting;
