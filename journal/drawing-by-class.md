@@ -141,6 +141,24 @@ But by then the rare rows have come 3.6 times, against 1.6 with `'equal'`, and t
 The price is a slower start where the label is nearly certain. With one seed and 0.001, its loss after 40 batches was 0.0208, where it had been 0.0140 and `'equal'` has 0.0382. From 200 batches on it was the lowest of the three.
 One stray class is enough to cost a model Muon. We measured no label with several rare classes.
 
+### A second reader's label
+
+Someone who had not written this made 200,000 rows with 1,079 positives, whose log odds are linear in one column, a product of two others and a category. These are predicted shares of 20,000 new rows, over the share of positives in training. Each row is one seed, unless it says otherwise.
+
+| Options | Recipe | After 300, 600 and 1,200 batches |
+|---|---|---|
+| None, three seeds | Adam at 0.0009 | 0.97 to 0.99, 0.99 to 1.01, 0.95 to 0.97 |
+| `class_chances = 'equal'` | Muon at 0.003 | 1.12, 0.93, 1.01 |
+| `optimizer = 'muon'` | Muon at 0.003 | 1.02, 1.06, 1.07 |
+| `optimizer = 'adam'` | Plain Adam at 0.001 | 0.96, 0.95, 0.93 |
+| `learning_rate = 0.003` | Plain Adam | 0.87, 0.95, 0.92 |
+
+So **the mend holds,** and what is named stays. Two rare classes of 0.5% and 0.26% came to 0.99 each after 1,200 batches. The text of `SHOW CREATE MODEL` made a model with the same text and the same predicted share. `ALTER MODEL` refuses `batch_size`.
+The winners of a search over batches, and of the default search, gave 0.97 and 1.02. A search that took a model from batches of 4,096 to 256 left it with Muon, as foreseen below, and it gave 0.98 at the search's end.
+
+**Large batches overfit sooner than with `'equal'`.** Batches of 4,096 have 22 rare rows, and keep Muon. After 2, 6 and 12 epochs they gave 1.01, 0.71 and 0.35, where `'equal'` gave 1.04, 0.98 and 0.67. The loss on new rows ended at 0.099 against 0.046, and plain Adam's at 0.081.
+The thinning lasts a batch or two there, so we suppose that the start at the shares lets the network memorise sooner. With a `holdout` and `patience = 3`, the published version gave 1.01.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.

@@ -370,3 +370,48 @@ The kind of schedule that replaces seats no longer keeps any seat filled. None o
 
 As a control, vacant seats that save nothing forked in 2 of the first 6,000 schedules of the first kind (seeds 1378 and 3205). That is rare, and any change of the messages gives a seed another course. So the order is written out as a test, which forks under that control.
 The model has one cluster, so the rules for a cluster's name have only unit tests, and a cold start of real nodes beside three wiped witnesses.
+
+## The eighth reading
+
+By someone who had written none of the above. **The fix is accepted. Reading the protocol showed no lost commit, and no stop that nothing ends.**
+A commit without a majority of the seats is now on the nodes at all of them, so every later quorum meets one that has it. The vacant node's token is drawn at its first save, and kept when it is seated, so its promises carry over.
+One path would have erased what a newcomer saved: an enrolment before it knows its cluster. It cannot be reached, since a node records its cluster before it asks to be a member.
+
+### On real processes
+
+Three gateways and three workers took changes through every gateway. In each trial all three workers were killed and wiped at once. Except in the second, the next fault came once all newcomers had saved an entry, and before a leader had logged the new panel.
+
+| Next fault | Until the next confirmed change, after the last restart |
+|---|--:|
+| The leader is killed, and restarted | 4.5 s |
+| The third newcomer comes a minute late, until which the catalog waits and names the seats | 2.2 s |
+| A newcomer is killed, and restarted | 1.9 s |
+| A newcomer is killed, and wiped again | 2.1 s |
+| The leader is killed, and wiped | 3.7 s |
+| All six are killed, and restarted | 16 s |
+
+After each, three witnesses were seated, and every gateway showed all the confirmed changes that its client had recorded, about 700 in all. None needed `weft recover`. The files showed that newcomers save before they know their cluster.
+No gateway was resumed from its memory, so these trials show that the cluster goes on, and only the model shows that the loss is gone.
+
+### The changed tests
+
+They were read, and not run again.
+
+- **The merged kind of schedule** has the wider of the two rules, and the referee's excuse means what it did. It is stricter.
+- **Seed 4487** was an expected failure, and any change of the messages gives a seed another course. The written order runs 50 seeds, and demands that a control forks. It is stricter.
+- **`WitnessSeatTest`** had demanded that a vacant seat takes nothing, which was the bug. It still demands that for a caller of another cluster or of none.
+- **`RackRestartTest`** only gained assertions. `SeatsTest` shows one limit: a rack with two of three seats is refused although a spare elsewhere could take one, since the keeper does not move it. That costs a restart node by node.
+
+### Does each loss that is named have an accepted argument?
+
+**The README's three do, up to six workers. One assumption has none, and one limit of attached files has only a price.**
+
+| Loss | Verdict |
+|---|---|
+| A resumed gateway, or most on old disks, beside too few workers or witnesses that go back | Accepted in the sixth and seventh readings |
+| The same where the witnesses of a change are wiped together | Accepted in the sixth reading, since no disk has a trace. The fix above does not touch it, so the README names wiping again |
+| Seven workers or more, of which two witnesses forget with the gateways | **No proof.** A larger panel would outlast two. Some number defeats every panel, so six seats are a choice |
+| Old disks under all holders of a write, and a missing mount that leaves no note | Accepted in the second and sixth readings |
+| A disk that lies about a sync, every copy lost, and `weft recover` | No running node has the bytes. Accepted |
+| Another program's commit in Weft's folder | [Accepted](honest-limits-of-tables.md#a-second-readers-verdicts) |
+| An attached file without an ETag, replaced by one of the same size and time | **A price, and no proof.** A checksum of its content would tell them apart, for one more read of every file |

@@ -6,7 +6,7 @@
 - **Found by:** the developers, who had admitted it in the documents
 - **Reproduction:** none
 - **Test:** `ResumedGatewayTest.aFollowerThatIsResumedWithoutWorkersUndoesNoCommit`
-- **Known issue:** With fewer than three workers, or if witnesses go back too, a gateway that is resumed from a snapshot of its running machine can lose changes unnoticed. Boot a restored machine afresh.
+- **Known issue:** With fewer than three workers, or if witnesses go back or are wiped, a gateway resumed from a snapshot of its running machine can lose changes unnoticed. Boot a restored machine afresh.
 
 **How it showed.** A and B confirm a change while C is cut off. A dies, B is back at its snapshot, and B and C answer without the change. The test gives B's forgotten answers in its place, since it cannot copy a process.
 
