@@ -49,7 +49,7 @@ Scoring has no update, so stored versions predict what they did. Tiles of 64 sta
 | Held to AVX2, with the same bits | 18.1 | 14.3 |
 
 The nine products alone would take 3.4 ns with VNNI. The rest is eight passes over the tile in each step. The direction's cosine with that of floats is 0.99 on tiles of a high rank, and mostly over 0.95 on the others.
-A node of `target` has 15 million weights and four cores, so this takes 13 ms off an iteration. We did not measure it in a job, nor with AMX. The warm-up leaves these kernels out, since every node would pay for compiling them.
+A node of `target` has 15 million weights and four cores, so this takes 13 ms off an iteration. We did not measure it in a job, nor with AMX. The warm-up leaves these kernels out, since every node would pay for compiling them. That [costs a cold job of eleven layers 20 s](where-the-time-goes.md#the-runs).
 
 ### Does it learn as well?
 

@@ -61,3 +61,41 @@ Every gain of [the turns and lined-up grids](turns-and-grids.md) is simulated, a
 1. How many rows a second does this build train, against 45dc9e81 in turn on the same machines?
 2. Where does its iteration wait now?
 3. What do a check of held-out rows, a kill and the job's end cost there, and are the bits the same after the kill?
+
+### The runs
+
+The build was 30a9bfa6, and the machines were virtual ones with four **Zen 5** cores, with three dedicated gateways beside them. Each run was `weft bench quarter --optimizer muon --seconds 240 --explain` with the seed 7102, on 10 GB and on nodes that had just started.
+They ran in this order. We did not measure the machines' peak again.
+
+| Build | Rows a second, steady | Whole | Seconds of arithmetic, links, the slowest node and the round trip | The first two iterations, s |
+|---|--:|--:|---|--:|
+| New | 5,558 | 4,650 | 0.52, 0.24, 0.46, 0.24 | 31 |
+| 45dc9e81 | 4,855 | 4,304 | 0.51, 0.23, 0.43, 0.50 | 9 |
+| New | 4,773 | 3,953 | 0.54, 0.26, 0.68, 0.25 | 25 |
+| 45dc9e81 | 4,420 | 3,999 | 0.51, 0.25, 0.50, 0.59 | 9 |
+| New | 4,980 | 4,337 | 0.53, 0.24, 0.57, 0.30 | 32 |
+| 45dc9e81 | 3,672 | 3,281 | 0.54, 0.28, 0.60, 0.71 | 12 |
+
+**The median is 1.13 times the release's, and the target of 8,000 is missed by far.** The ranges overlap, and the hosts seemed to get busier. The simulator had promised 1.19 times, without the gains within a node. The limit is 0.27 s of products, at the 270 trillion operations a second
+that such machines had before, and the 0.24 s that a node's 130 MB cost it on these links. So an iteration of 1.47 to 1.72 s is three times its limit.
+
+| Phase of the new build | Seconds | Half, 90% and the last node | Why the last were last |
+|---|--:|---|---|
+| The scans | 5 to 8 | Not measured | |
+| The first two iterations | 25 to 32 | Not measured. The mean node computed for 1.8 s in the first, against the release's 0.7 | Waiting for the layer after, which was compiling |
+| Each later iteration | 1.47 to 1.72 | Busy for 0.80, 0.97 and 1.26 to 1.47 | A slower machine. It sent 54 MB against a mean of 65, but its links took 0.6 to 0.8 s against 0.25 |
+| A check, beside training | 13 to 17, of which training lost about 4 | Not measured | It has the lowest urgency |
+| From the last commit to the end | 14 | Not measured | The last version was scored after the attempt had closed |
+
+In the later iterations the mean node computed for 33% of the time, served its links for 15%, and waited for the rest. On the critical path, 1.1 s were spent behind a node's other work, 0.3 to 0.4 on the wire, 0.1 waiting to be sent, and 0.1 in the path's own work.
+No analysts ran, and no node's disk was watched.
+
+- **The round trip has halved, and the slowest node has eaten half of that.** It sheds only a sixth of its bytes, though its links are three times as dear. And it now stays: one machine was the busiest in 26 to 35 of about 120 iterations, where the release's worst was in 7 to 12. Four spares stood idle meanwhile.
+- **A node's own work has not shrunk.** Arithmetic and links take 0.77 to 0.79 s on 96 nodes, against 0.74 to 0.82 on 100, and the target is 0.55. Of a node's core-seconds, products with their fused formulas took 1.85, other formulas 0.23, packing 0.05 and the wire's code 0.34. The release had 1.72, 0.28, 0.09 and 0.41.
+  So [the gains in the kernels](round-once.md) do not show here, and products are what is left to speed up.
+- **A cold job starts 20 s later than the release's.** [Muon's integer kernels](muon-on-tiles.md) are not in the warm-up. On one machine, the first matrix took 3.2 s in place of 0.09, and a pipeline's layers pay that in turn.
+  Adding them to the warm-up cured that, but took it from 17 to 22 s of a processor at every start of every node, so we did not keep it. All nodes should compile them at once, when an attempt that needs them opens.
+- **A kill kept the bits, and cost a minute.** In a further run, a worker was killed in iteration 44, and a spare took its place within 0.7 s. Version 123 had the fingerprint of the quiet run. But 24 iterations were repeated, since the last commit was that old, and the first two took 11 s longer.
+- **A check no longer loads the version.** A last run had a holdout of 1%, a check every 20 iterations, and 62 iterations. Its last version followed two iterations after a check, and was not scored in the executor; we have not traced why. That took 14 s, against the release's 22 in an earlier run.
+
+**Wrong guess.** We expected the fused kernels and the cheaper code to take a tenth or more off a node's work, as the profiles on one machine had suggested.
