@@ -99,3 +99,9 @@ An absent leader hands over without waiting for its piece, so that one may be re
 An aggregation by the `id` needs the shares' partial rows brought together, which is what a gather does. Where keys are scattered, partition once: units of files shelve their rows by bucket, and a second scan's units are the buckets.
 
 **Drawing by class** has been [built](drawing-by-class.md) too.
+
+## A test that one pass had left without pieces
+
+`KeptSamplesTest` waits for two of a job's scans, kills a node, waits for two more, and kills the leader. With one pass the job had only four, so the test failed once under load, waiting for a fifth. Its logs were gone.
+Someone who had not written the change forced such a late kill: the job ended by itself with the right result, one scan short of what the test waited for. The test now has eight pieces, so the leader dies in mid-scan again, and that reader found it as strict.
+It would still miss its moment if seven pieces were done before the first kill.

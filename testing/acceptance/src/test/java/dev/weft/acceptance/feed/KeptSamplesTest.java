@@ -36,7 +36,7 @@ final class KeptSamplesTest {
         cluster = LocalCluster.of(4)
                 .gateways(3)
                 .coresPerNode(1)
-                .javaOptions("-Dweft.scan-pieces=4")
+                .javaOptions("-Dweft.scan-pieces=8")
                 .start();
         whole = LocalCluster.shared().connectToNewSchema("kept_samples");
         try (Sql sql = cluster.connect()) {
@@ -55,8 +55,8 @@ final class KeptSamplesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            4 | SELECT x, size, lost FROM parcels LEFT JOIN depots USING (depot)
-            4 | SELECT x, lost FROM parcels UNION ALL SELECT size, true FROM depots
+            8 | SELECT x, size, lost FROM parcels LEFT JOIN depots USING (depot)
+            8 | SELECT x, lost FROM parcels UNION ALL SELECT size, true FROM depots
             1 | SELECT x, size, coalesce(lost, true) AS lost FROM parcels RIGHT JOIN depots USING (depot)
             1 | SELECT x, size, coalesce(lost, true) AS lost FROM parcels FULL JOIN depots USING (depot)
             1 | SELECT x, lost FROM parcels UNION ALL VALUES (0, true)
