@@ -103,7 +103,7 @@ final class NetworkNode implements ClusterNode {
                                 onlooker::lastSeen)
                         .serve(rpc);
                 joiner.join(remote, onlooker::testify);
-                workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), listenerThread("member-listeners")));
+                workerLiveness = Optional.of(new WorkerLiveness(remote, clock()));
                 liveness = workerLiveness.get();
             }
             parts.register(joiner.rejoinAfterRecoveries(catalog)::close);
@@ -205,8 +205,7 @@ final class NetworkNode implements ClusterNode {
     }
 
     private HeartbeatMonitor startMonitor(RaftCatalog replicated) {
-        HeartbeatMonitor monitor = new HeartbeatMonitor(
-                clusterId(), replicated, rpc, replicated::leader, clock(), listenerThread("member-listeners"));
+        HeartbeatMonitor monitor = new HeartbeatMonitor(clusterId(), replicated, rpc, replicated::leader, clock());
         parts.register(monitor::close);
         rpc.onDisconnect(monitor::suspect);
         return monitor;

@@ -12,7 +12,6 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.TransactionOutcome;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.Membership.Change;
 import dev.weft.cluster.membership.NoMajority;
 import dev.weft.cluster.rpc.Secret;
 import java.io.IOException;
@@ -21,7 +20,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -121,11 +119,10 @@ final class RunningClusterTest {
         Membership gateway = cluster.node(0).membership();
         gateway.setState(id, Member.State.DRAINING);
         await("a heartbeat", () -> gateway.lastReport(id).isPresent());
-        List<Change> changes = new CopyOnWriteArrayList<>();
-        gateway.onChange(changes::add);
+        assertThat(gateway.isAlive(id)).isTrue();
 
         cluster.stop(5);
-        await("the gateway to notice", () -> changes.contains(new Change(id, false)));
+        await("the gateway to notice", () -> !gateway.isAlive(id));
         await("a worker to hear", () -> !cluster.node(3).membership().isAlive(id));
         assertThat(gateway.member(id)).isPresent();
 

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
-import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -154,11 +153,6 @@ public final class CatalogMembership implements Membership {
     @Override
     public void publish(String name, Supplier<?> report) {
         reports.publish(name, report);
-    }
-
-    @Override
-    public Registration onChange(Consumer<Change> listener) {
-        return liveness.onChange(listener);
     }
 
     @Override

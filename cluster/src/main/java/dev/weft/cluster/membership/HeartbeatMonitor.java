@@ -6,8 +6,6 @@ import com.google.common.collect.Sets;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
-import dev.weft.cluster.base.Listeners;
-import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogService;
 import dev.weft.cluster.catalog.Snapshot;
@@ -17,7 +15,6 @@ import dev.weft.cluster.health.Judge;
 import dev.weft.cluster.health.Judge.Turn;
 import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.health.Verdict.Standing;
-import dev.weft.cluster.membership.Membership.Change;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.Unreachable;
@@ -32,8 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Answers heartbeats on a gateway, and runs the {@link Judge} on them. */
@@ -46,10 +41,8 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private final Rpc rpc;
     private final Supplier<Optional<Address>> leader;
     private final Clock clock;
-    private final Executor listenerThread;
     private final Judge judge = new Judge();
     private final Map<String, NodeReport> lastReports = new ConcurrentHashMap<>();
-    private final Listeners<Change> listeners = new Listeners<>();
     private final BackgroundLoop loop;
     private final Set<String> doubted = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
@@ -59,17 +52,11 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     private long lastTickNanos;
 
     public HeartbeatMonitor(
-            String clusterId,
-            Catalog catalog,
-            Rpc rpc,
-            Supplier<Optional<Address>> leader,
-            Clock clock,
-            Executor listenerThread) {
+            String clusterId, Catalog catalog, Rpc rpc, Supplier<Optional<Address>> leader, Clock clock) {
         this.catalog = catalog;
         this.rpc = rpc;
         this.leader = leader;
         this.clock = clock;
-        this.listenerThread = listenerThread;
         this.lastTickNanos = clock.nanos();
         CatalogService service = new CatalogService(catalog, rpc);
         rpc.handle(Heartbeat.ENDPOINT, beat -> {
@@ -182,7 +169,6 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
         }
         turns.stream().map(Turn::node).filter(id -> !judge.isAlive(id)).forEach(lastReports::remove);
         publishVerdicts();
-        listenerThread.execute(() -> turns.forEach(turn -> listeners.tell(new Change(turn.node(), turn.alive()))));
     }
 
     private void publishVerdicts() {
@@ -233,11 +219,6 @@ public final class HeartbeatMonitor implements Liveness, AutoCloseable {
     @Override
     public Optional<Address> leader() {
         return leader.get();
-    }
-
-    @Override
-    public Registration onChange(Consumer<Change> listener) {
-        return listeners.add(listener);
     }
 
     @Override

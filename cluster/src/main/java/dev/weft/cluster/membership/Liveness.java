@@ -1,10 +1,8 @@
 package dev.weft.cluster.membership;
 
-import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.health.Verdict;
 import dev.weft.cluster.rpc.Address;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** Where a node gets its opinion of who is up: a gateway from heartbeats, and a worker from the gateways. */
 public interface Liveness {
@@ -17,8 +15,6 @@ public interface Liveness {
     Optional<NodeReport> lastReport(String id);
 
     Optional<Address> leader();
-
-    Registration onChange(Consumer<Membership.Change> listener);
 
     /** See {@link Membership#doubt}. A worker has no opinion of its own to change. */
     default void doubt(String id) {}

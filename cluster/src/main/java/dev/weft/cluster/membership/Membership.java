@@ -1,6 +1,5 @@
 package dev.weft.cluster.membership;
 
-import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.health.Judge;
@@ -18,9 +17,6 @@ import java.util.function.Supplier;
  * so later. A verdict is a hint for placing work; no promise may rest on it.
  */
 public interface Membership {
-    /** A member came up or went down. One that restarted unnoticed is reported as down and then up. */
-    record Change(String nodeId, boolean alive) {}
-
     Member self();
 
     /** All members, alive or not, in the order of their ids, from the node's latest and possibly stale snapshot. */
@@ -73,12 +69,6 @@ public interface Membership {
 
     /** Adds a small record to this node's heartbeats. The supplier is asked about once a second and must not block. */
     void publish(String name, Supplier<?> report);
-
-    /**
-     * Calls the listener whenever a member comes up or goes down. Listeners share a thread, and should hand long work
-     * to another.
-     */
-    Registration onChange(Consumer<Change> listener);
 
     /** The gateway that leads, as far as this node knows. */
     Optional<Member> leader();

@@ -2,8 +2,6 @@ package dev.weft.testkit;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Clock;
-import dev.weft.cluster.base.Listeners;
-import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.health.Verdict;
@@ -12,7 +10,6 @@ import dev.weft.cluster.membership.Liveness;
 import dev.weft.cluster.membership.LocalReports;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
-import dev.weft.cluster.membership.Membership.Change;
 import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.cluster.membership.NodeReport;
 import dev.weft.cluster.rpc.Address;
@@ -23,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 
 /**
  * Nodes that share the real catalog state machine and a {@link MemoryNetwork}. Closing a node kills it, and everyone
@@ -34,7 +30,6 @@ public final class MemoryCluster {
     private final MemoryCatalog catalog = new MemoryCatalog();
     private final MemoryNetwork network = new MemoryNetwork();
     private final Map<String, Node> running = new ConcurrentHashMap<>();
-    private final Listeners<Change> changes = new Listeners<>();
     private final Map<String, Verdict> declared = new ConcurrentHashMap<>();
     private volatile Node leader;
     private int nodeCount;
@@ -85,7 +80,6 @@ public final class MemoryCluster {
         Node node = new Node(member, "boot-" + bootCount++);
         running.put(member.id(), node);
         catalog.update(snapshot -> MembershipRules.join(snapshot, member));
-        changes.tell(new Change(member.id(), true));
         if (leader == null && member.gateway()) {
             lead(member.id());
         }
@@ -129,7 +123,6 @@ public final class MemoryCluster {
                 if (leader == this) {
                     leader = null;
                 }
-                changes.tell(new Change(member.id(), false));
             }
         }
 
@@ -157,15 +150,6 @@ public final class MemoryCluster {
         @Override
         public Optional<Address> leader() {
             return Optional.ofNullable(leader).map(node -> node.member.address());
-        }
-
-        @Override
-        public Registration onChange(Consumer<Change> listener) {
-            return changes.add(change -> {
-                if (running.get(member.id()) == this) {
-                    listener.accept(change);
-                }
-            });
         }
 
         @Override

@@ -44,8 +44,7 @@ final class HeartbeatMonitorTest {
         Rpc rpc = gateway.rpc();
         var beat = new Heartbeat("cluster", new NodeReport(worker, "boot", Map.of()), Optional.empty());
         Runnable beating = () -> rpc.call(gateway.self(), Heartbeat.ENDPOINT, beat, Duration.ofMinutes(1));
-        try (var monitor =
-                new HeartbeatMonitor("cluster", gateway.catalog(), rpc, Optional::empty, STOPPED, Runnable::run)) {
+        try (var monitor = new HeartbeatMonitor("cluster", gateway.catalog(), rpc, Optional::empty, STOPPED)) {
             beating.run();
             monitor.doubt(worker);
             while (!monitor.isDown(worker)) {

@@ -277,11 +277,6 @@ final class StoreProcess extends SimulatedProcess {
         }
 
         @Override
-        public Registration onChange(Consumer<Change> listener) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
         public void probeMajority(Snapshot snapshot) {
             throw new UnsupportedOperationException();
         }

@@ -131,7 +131,7 @@ public final class Boot extends SimulatedProcess {
             Consensus.Replica replica = world.consensus.newReplica(this, threads);
             catalog = replica;
             join();
-            monitor = new HeartbeatMonitor(clusterId(), replica, rpc, replica::leader, clock(), threads);
+            monitor = new HeartbeatMonitor(clusterId(), replica, rpc, replica::leader, clock());
             liveness = monitor;
         } else {
             List<Address> gateways =
@@ -139,7 +139,7 @@ public final class Boot extends SimulatedProcess {
             var remote = new RemoteCatalog(rpc, () -> gateways, bootId().hashCode(), threads);
             catalog = remote;
             join();
-            workerLiveness = Optional.of(new WorkerLiveness(remote, clock(), threads));
+            workerLiveness = Optional.of(new WorkerLiveness(remote, clock()));
             liveness = workerLiveness.get();
         }
         LocalReports reports = new LocalReports(self.id(), bootId(), clock());
