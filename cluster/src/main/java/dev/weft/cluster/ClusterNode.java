@@ -23,15 +23,13 @@ public interface ClusterNode extends AutoCloseable {
      * @throws ClusterException for what waiting cannot cure: a taken port, a wrong secret, another cluster's disk
      */
     static ClusterNode start(NodeSettings settings) {
-        return start(settings, UnaryOperator.identity());
+        return start(settings, UnaryOperator.identity(), _ -> {});
     }
 
-    /** @param gatewayLinks wraps the calls between gateways, so that a test can cut the network */
-    static ClusterNode start(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks) {
-        return start(settings, gatewayLinks, _ -> {});
-    }
-
-    /** @param early adds the endpoints that must answer even while the node waits for the gateways */
+    /**
+     * @param gatewayLinks wraps the calls between gateways, so that a test can cut the network
+     * @param early adds the endpoints that must answer even while the node waits for the gateways
+     */
     static ClusterNode start(NodeSettings settings, UnaryOperator<Rpc> gatewayLinks, Consumer<Rpc> early) {
         return new NetworkNode(settings, gatewayLinks, early);
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,8 +24,7 @@ final class RefusedGatewayTest {
                         throw new IllegalStateException("not mounted");
                     })
                     .build();
-            assertThatThrownBy(() -> ClusterNode.start(unmounted, UnaryOperator.identity()))
-                    .hasMessageContaining("not mounted");
+            assertThatThrownBy(() -> ClusterNode.start(unmounted)).hasMessageContaining("not mounted");
 
             cluster.stop(1);
             await("the majority to be gone", () -> !succeeds(cluster.catalog(0)::snapshot));

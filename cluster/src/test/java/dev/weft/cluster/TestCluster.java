@@ -108,7 +108,7 @@ public final class TestCluster implements AutoCloseable {
             CompletableFuture<ClusterNode> node = new CompletableFuture<>();
             Thread thread = Thread.ofPlatform().start(() -> {
                 try {
-                    node.complete(ClusterNode.start(settings, links -> new CuttableLinks(number, links)));
+                    node.complete(ClusterNode.start(settings, links -> new CuttableLinks(number, links), _ -> {}));
                 } catch (RuntimeException e) {
                     node.completeExceptionally(e);
                 }

@@ -32,12 +32,10 @@ public record Absence(String node, Optional<String> leavingBoot, Duration length
                 .equals(Optional.of(bootId));
     }
 
-    /** Records the absence in place of any other of that node. Its time runs from now. */
-    public void announce(Catalog catalog) {
-        announce(catalog, List.of(this));
-    }
-
-    /** Records several in one change, so that no work is moved from one of those nodes to another. */
+    /**
+     * Records each in place of any other of its node, and its time runs from now. That is one change, so that no work is
+     * moved from one of those nodes to another.
+     */
     public static void announce(Catalog catalog, List<Absence> absences) {
         catalog.update(snapshot -> {
             Transaction.Builder change = Transaction.on(snapshot);

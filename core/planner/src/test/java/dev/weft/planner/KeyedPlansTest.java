@@ -91,7 +91,8 @@ final class KeyedPlansTest {
                 false,
                 NetworkDesign.PLAIN,
                 Optimization.of(StandardNetwork.Optimizer.ADAM, 0),
-                new StandardNetwork.Embedding(2, length));
+                new StandardNetwork.Embedding(2, length),
+                0);
         var inputs = new ExtraInputs(
                 Collections.nCopies(2, new ExtraInputs.Keys(Optional.empty(), keys, keysPerExample)), List.of());
         return ProgramCompiler.bind(

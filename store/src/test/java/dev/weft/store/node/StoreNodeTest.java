@@ -97,7 +97,7 @@ final class StoreNodeTest {
     void nothingIsCopiedWhileANodeIsAnnouncedToBeAway() throws IOException {
         start(4);
         FileRef file = commit("t", CopyPlacement.modelVersion());
-        new Absence(id(1), Optional.empty(), Duration.ofHours(1)).announce(cluster.catalog());
+        Absence.announce(cluster.catalog(), List.of(new Absence(id(1), Optional.empty(), Duration.ofHours(1))));
         nodes.remove(1).cluster().close();
         var keeper =
                 new AbsenceKeeper(cluster.catalog(), nodes.getFirst().cluster().membership(), clock);

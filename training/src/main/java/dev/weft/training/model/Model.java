@@ -55,18 +55,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
         }
 
         public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
-            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0);
-        }
-
-        public Inputs(
-                FileRef encoding,
-                int featureWidth,
-                int labelWidth,
-                long rows,
-                long skippedRows,
-                ExtraInputs extra,
-                double scanCoreSeconds) {
-            this(encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, Optional.empty());
+            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0, Optional.empty());
         }
 
         /** These inputs with another encoding of the same widths. */
@@ -106,7 +95,8 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                     encoding.rows(),
                     encoding.skippedRows(),
                     InputGroups.of(encoding, options.inputs()),
-                    scanCoreSeconds);
+                    scanCoreSeconds,
+                    Optional.empty());
         }
     }
 

@@ -245,7 +245,8 @@ final class ExecutorTest {
                 false,
                 NetworkDesign.PLAIN,
                 Optimization.of(pick(random, Optimizer.values()), 0.01),
-                new StandardNetwork.Embedding(inputs, pick(random, 3, 16)));
+                new StandardNetwork.Embedding(inputs, pick(random, 3, 16)),
+                0);
         var keys = new ExtraInputs(
                 Collections.nCopies(inputs, new ExtraInputs.Keys(Optional.empty(), 100, expectedKeys(seed))),
                 List.of());

@@ -82,20 +82,7 @@ public final class StandardNetwork {
             hidden = List.copyOf(hidden);
         }
 
-        /** The options of a network without series. */
-        public Options(
-                Task task,
-                List<Integer> hidden,
-                Activation activation,
-                double dropout,
-                boolean weighted,
-                NetworkDesign design,
-                Optimization optimization,
-                Embedding embedding) {
-            this(task, hidden, activation, dropout, weighted, design, optimization, embedding, 0);
-        }
-
-        /** The options of a network without sparse inputs. */
+        /** The options of a network without sparse inputs or series. */
         public Options(
                 Task task,
                 List<Integer> hidden,
@@ -104,7 +91,7 @@ public final class StandardNetwork {
                 boolean weighted,
                 NetworkDesign design,
                 Optimization optimization) {
-            this(task, hidden, activation, dropout, weighted, design, optimization, new Embedding(0, 0));
+            this(task, hidden, activation, dropout, weighted, design, optimization, new Embedding(0, 0), 0);
         }
 
         /** A plain network, with a constant learning rate and no clipping. */

@@ -5,8 +5,6 @@ import java.util.List;
 
 /** What must hold of the shapes if a query's result is not to depend on how its tables are cut into blocks. */
 public sealed interface ShapeCheck {
-    TextPosition position();
-
     /** Two joined keys must number the same rows or columns. */
     record Same(TextPosition position, int left, int right) implements ShapeCheck {}
 

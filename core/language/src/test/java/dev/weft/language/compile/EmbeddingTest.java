@@ -58,7 +58,8 @@ final class EmbeddingTest {
                 false,
                 NetworkDesign.PLAIN,
                 Optimization.of(optimizer, DECAY),
-                new StandardNetwork.Embedding(2, SIZE));
+                new StandardNetwork.Embedding(2, SIZE),
+                0);
         var inputs = new ExtraInputs(Collections.nCopies(2, new ExtraInputs.Keys(Optional.empty(), KEYS)), List.of());
         Program program = ProgramCompiler.bind(
                 StandardNetwork.text(options), new Signature(ROWS, 2, 1, 7, Map.of("learning_rate", RATE), inputs));

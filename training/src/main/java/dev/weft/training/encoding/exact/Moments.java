@@ -54,10 +54,6 @@ public final class Moments {
         return squares;
     }
 
-    public double mean() {
-        return count == 0 ? 0 : sum.dividedBy(count);
-    }
-
     /** The squared distances from the mean, summed and divided by the count or, for a sample, by one less. */
     public double variance(long divisor) {
         return squares.isFinite() ? wideVariance(divisor).doubleValue() : Double.NaN;

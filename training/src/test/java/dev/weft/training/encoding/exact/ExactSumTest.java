@@ -76,7 +76,7 @@ final class ExactSumTest {
     void varianceSurvivesAHugeMean() {
         Moments moments = new Moments();
         DoubleStream.of(1, 2, 3, 6).forEach(value -> moments.add(1e15 + value));
-        assertThat(moments.mean()).isEqualTo(1e15 + 3);
+        assertThat(moments.sum().dividedBy(4)).isEqualTo(1e15 + 3);
         assertThat(moments.variance(4)).isEqualTo(3.5);
     }
 

@@ -93,7 +93,8 @@ final class RebalancingTest {
                                     new ExtraInputs.Keys(Optional.of("customer"), 25_000),
                                     new ExtraInputs.Keys(Optional.of("lane"), 50_000)),
                             List.of()),
-                    0));
+                    0,
+                    Optional.empty()));
 
     private static final Job JOB = jobOn(0);
 

@@ -91,7 +91,7 @@ public final class Boot extends SimulatedProcess {
     public void announceAbsence(Duration length) {
         threads.execute(() -> {
             try {
-                new Absence(self().id(), Optional.of(bootId()), length).announce(catalog);
+                Absence.announce(catalog, List.of(new Absence(self().id(), Optional.of(bootId()), length)));
             } catch (ClusterException _) {
                 // The node is then restarted unannounced.
             }
