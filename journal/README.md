@@ -143,6 +143,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Simulation](simulation.md) | Whole clusters on a fake clock, from a seed, and 1,000 nodes |
 | [Static checks](static-checks.md) | Error Prone and the others, for new files only |
 | [Plain code](plain-code.md) | How the renaming was kept from changing any stored byte, and which pages the tests read |
+| [What can be deleted](what-can-be-deleted.md) | A search for unreached and repeated code, which found little |
 | [A newcomer's trials](newcomer-trials.md) | Where someone new to the code and the product stumbled, and what was mended |
 | [Runs on one machine](runs-on-one-machine.md) and [on real machines](runs-on-real-machines.md), and [their files](runs/README.md) | Every run of the benchmarks |
 | [Integers on the wire](integers-on-the-wire.md) | A grid that needs no state, Rice's code on bytes, and how coarse a sum may be |
