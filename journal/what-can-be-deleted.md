@@ -17,7 +17,7 @@ It does not see branches that are never taken. It found 44 methods that nothing 
 |---|---|
 | Most of the 44 | They are reached by name, from method handles and generated code, or are the members of annotations |
 | `Membership.onChange`, with a thread on each node, and a comparison of all members on each worker after each change of the catalog | Deleted. One test listened, and now asks whether the node is alive |
-| Shorter overloads for tests, of 3 to 12 lines each | Deleted where one to three tests called them. The others would cost the tests more lines than they save |
+| Shorter overloads for tests, of 3 to 12 lines each | Five that had few callers are deleted. The others would cost the tests more lines than they save |
 | `Interpreter` and `KeyedState`, 240 lines, and `StandardNetwork.text` | Kept. The tests of four modules run them, the language's own among them, so a module for them would make a cycle. A test jar needs the tests compiled, which `./weft build` skips. We did not try one |
 | `Store.discard`, with its call between nodes | Kept. Tests in three modules lose files with it, and would need a way to the holders' disks |
 
@@ -38,4 +38,4 @@ One state for both would hold five sums for each group of a variance, in place o
 
 What could reach it removes a feature or is a redesign. The files with [mends](../sql/trino/README.md#mended-faults) have 9,600 lines, `sql/lake` has 10,700, and the shortcuts for small statements 3,250.
 
-The manual went from 44,968 words to 43,553. About half of that was said on two pages, and the rest were internals, which moved to the design pages.
+The manual went from 44,968 words to 43,553. About 950 words were internals, which moved to the design pages, and the rest had been said twice.
