@@ -20,6 +20,7 @@ import dev.weft.training.version.Versions;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +44,7 @@ public record NodeMetrics(
     public MetricSnapshots collect() {
         var metricsScrape = new MetricsScrape();
         readNode(metricsScrape);
+        readInput(metricsScrape);
         if (cluster.self().gateway()) {
             readGateway(metricsScrape);
         }
@@ -98,6 +100,22 @@ public record NodeMetrics(
                 "training_budget_bytes",
                 "The memory that this node may spend on training.",
                 self.computes() ? trainingBytes : 0);
+    }
+
+    private static void readInput(MetricsScrape metricsScrape) {
+        try {
+            for (String line : Files.readAllLines(Path.of("/proc/self/io"))) {
+                long count = Long.parseLong(line.substring(line.indexOf(' ') + 1));
+                if (line.startsWith("rchar:")) {
+                    metricsScrape.counter(
+                            "read_bytes", "Bytes that this node has read, from files and sockets.", count);
+                } else if (line.startsWith("read_bytes:")) {
+                    metricsScrape.counter("disk_read_bytes", "Those that the page cache did not have.", count);
+                }
+            }
+        } catch (IOException _) {
+            // Only Linux counts them.
+        }
     }
 
     private void readGateway(MetricsScrape metricsScrape) {

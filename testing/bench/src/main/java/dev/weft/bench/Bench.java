@@ -2,6 +2,7 @@ package dev.weft.bench;
 
 import dev.weft.bench.analysts.Analysts;
 import dev.weft.bench.analysts.Overload;
+import dev.weft.bench.estate.Estate;
 import dev.weft.bench.everyday.Everyday;
 import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
@@ -20,6 +21,7 @@ import picocli.CommandLine;
             Training.class,
             FreightJob.class,
             Night.class,
+            Estate.class,
             SmallJobs.class,
             Flights.class,
             Learning.class,

@@ -13,10 +13,14 @@ import java.util.List;
 public record Metrics(List<String> lines) {
     /** @throws UncheckedIOException if the node is down, or silent for that long */
     public static Metrics of(LocalNode node, Duration patience) {
+        return of("127.0.0.1:" + node.port(), patience);
+    }
+
+    /** @param address a node's host and first port */
+    public static Metrics of(String address, Duration patience) {
         try {
-            URLConnection connection = URI.create("http://127.0.0.1:" + node.port() + "/metrics")
-                    .toURL()
-                    .openConnection();
+            URLConnection connection =
+                    URI.create("http://" + address + "/metrics").toURL().openConnection();
             connection.setConnectTimeout((int) patience.toMillis());
             connection.setReadTimeout((int) patience.toMillis());
             try (InputStream body = connection.getInputStream()) {

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * has the right shape, comes from one version, no older than any seen before, and has the same bits when that version
  * is asked for by number.
  */
-final class ModelQuestions {
+public final class ModelQuestions {
     private static final int SLICE_BLOCKS = 8;
     private static final int SCORED_ROWS = 20;
 
@@ -35,7 +35,7 @@ final class ModelQuestions {
     }
 
     /** @param auditor runs a query that is not part of the load */
-    ModelQuestions(Sql sql, String readModel, String scoredModel, Function<String, List<List<Object>>> auditor) {
+    public ModelQuestions(Sql sql, String readModel, String scoredModel, Function<String, List<List<Object>>> auditor) {
         this.read = new Model(readModel);
         this.scored = readModel.equals(scoredModel) ? read : new Model(scoredModel);
         this.auditor = auditor;
@@ -51,7 +51,7 @@ final class ModelQuestions {
         }
     }
 
-    Question next(RandomGenerator random) {
+    public Question next(RandomGenerator random) {
         return switch (random.nextInt(4)) {
             case 0, 1 -> scoring(1 + random.nextLong(1_000_000));
             case 2 -> blocks("one block", 1, random);

@@ -8,12 +8,12 @@ import java.util.function.Predicate;
  *
  * @param shape its line in the report
  */
-record Question(Kind kind, String shape, String sql, Predicate<List<List<Object>>> isRight) {
-    enum Kind {
+public record Question(Kind kind, String shape, String sql, Predicate<List<List<Object>>> isRight) {
+    public enum Kind {
         LOOKUP,
         SCAN,
         MODEL,
-        APPEND
+        WRITE
     }
 
     /** The answer could not be checked, which does not make it wrong. */

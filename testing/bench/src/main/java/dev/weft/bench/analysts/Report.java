@@ -11,20 +11,20 @@ import java.util.Locale;
 import java.util.TreeMap;
 
 /** Latencies by class, where an error counts as infinite, and what the errors were. */
-record Report(List<Outcome> outcomes) {
-    double p99(Kind kind) {
+public record Report(List<Outcome> outcomes) {
+    public double p99(Kind kind) {
         return percentile(of(kind), 99);
     }
 
-    long count(Verdict verdict) {
+    public long count(Verdict verdict) {
         return outcomes.stream().filter(each -> each.verdict() == verdict).count();
     }
 
-    List<Outcome> failed() {
+    public List<Outcome> failed() {
         return outcomes.stream().filter(each -> each.failure().isPresent()).toList();
     }
 
-    void print(String title) {
+    public void print(String title) {
         print("%n%-26s %7s %8s %8s %8s %7s", title, "queries", "p50 ms", "p99 ms", "worst", "errors");
         for (Kind kind : Kind.values()) {
             printLine(words(kind), of(kind));
@@ -42,17 +42,17 @@ record Report(List<Outcome> outcomes) {
                 .forEach((advice, some) -> printErrors(words(advice), some));
     }
 
-    static void print(String format, Object... values) {
+    public static void print(String format, Object... values) {
         System.out.println(String.format(Locale.ROOT, format, values));
     }
 
-    static String words(Enum<?> value) {
+    public static String words(Enum<?> value) {
         return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 
     private static void printErrors(String advice, List<Outcome> failed) {
         List<Outcome> retried = failed.stream()
-                .filter(each -> each.question().kind() != Kind.APPEND)
+                .filter(each -> each.question().kind() != Kind.WRITE)
                 .toList();
         double[] sinceDue =
                 retried.stream().mapToDouble(Outcome::seconds).sorted().toArray();
@@ -62,7 +62,7 @@ record Report(List<Outcome> outcomes) {
                 .sorted()
                 .toArray();
         print(
-                "%d errors %s, of which %d were appends, which are not sent again",
+                "%d errors %s, of which %d were writes, which are not sent again",
                 failed.size(), advice, failed.size() - retried.size());
         if (!retried.isEmpty()) {
             print(

@@ -14,7 +14,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Accounts, products and orders. Every value is a formula of its row's number, so the client knows every answer. */
-final class Shop {
+final class Shop implements Crowd.Tables {
     private static final int PRODUCTS = 1000;
     private static final int BUCKET_ROWS = 16_384;
     private static final int DAYS = 50;
@@ -54,12 +54,14 @@ final class Shop {
         return "%s.\"orders%s\"".formatted(schema, suffix);
     }
 
-    Question lookup(RandomGenerator random) {
+    @Override
+    public Question lookup(RandomGenerator random) {
         long zipf = (long) Math.exp(random.nextDouble() * Math.log(accounts + 1.0));
         return lookup("by key", Math.min(zipf, accounts));
     }
 
-    Question hottestLookup() {
+    @Override
+    public Question hottestLookup() {
         return lookup("in a burst", 1);
     }
 
@@ -67,7 +69,8 @@ final class Shop {
         return smallJoin(1 + random.nextLong(orders - orders / DAYS));
     }
 
-    Question scan(RandomGenerator random) {
+    @Override
+    public Question scan(RandomGenerator random) {
         long first = 1 + random.nextLong(orders - orders / DAYS);
         long last = first + orders / DAYS - 1;
         return switch (random.nextInt(10)) {
@@ -81,10 +84,11 @@ final class Shop {
     }
 
     /** A batch whose outcome is unknown is never sent again, so it must appear once or not at all. */
-    Question append() {
+    @Override
+    public Question append() {
         long batch = nextBatch.getAndIncrement();
         return new Question(
-                Kind.APPEND,
+                Kind.WRITE,
                 BATCH_ROWS + " rows",
                 "INSERT INTO %s.orders %s".formatted(schema, orderRows(firstOf(batch), firstOf(batch + 1) - 1)),
                 _ -> acknowledged.add(batch));

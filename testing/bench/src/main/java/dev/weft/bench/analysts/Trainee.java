@@ -7,11 +7,11 @@ import java.util.Collections;
 import java.util.List;
 
 /** A model over {@code generate_examples}, and the job that may be training it. */
-record Trainee(Client client, String name) {
+public record Trainee(Client client, String name) {
     private static final Duration PATIENCE = Duration.ofMinutes(15);
 
     /** Makes one with a first version, unless it is there. */
-    static Trainee create(Sql sql, Client client, int layers, int width, int batch) {
+    public static Trainee create(Sql sql, Client client, int layers, int width, int batch) {
         String name = "analysts_" + layers + "x" + width;
         sql.execute(
                 "CREATE TABLE IF NOT EXISTS analysts_examples AS SELECT * FROM TABLE(generate_examples(rows => 100000))");
