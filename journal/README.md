@@ -151,6 +151,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [400 and 1,000 nodes](four-hundred-and-a-thousand.md) | What the main job does at full size |
 | [Where the time goes](where-the-time-goes.md) | Each phase of the main job on 400 nodes, beside its limit, with its tail and what the nodes waited for |
 | [The user's own night](the-users-night.md) | What 400 nodes of four cores learn with the defaults, and what analysts wait meanwhile |
+| [The night on large tables](estate.md) | How `estate` makes tables larger than memory, and judges a night on them |
 | [The suite](testing.md) | How the tests run, and the reviews of changed fault tests |
 
 ## Words

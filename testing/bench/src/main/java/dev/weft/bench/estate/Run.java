@@ -138,16 +138,14 @@ final class Run {
                 load.readTheModelFromNowOn();
             }
         });
-        var untilFirstIteration = new AtomicReference<>(before);
         started.follow(() -> {
             print("the first iteration ended %.1f s after TRAIN", started.secondsToFirstIteration());
-            untilFirstIteration.set(meters.read());
+            use("until_first_iteration", meters.read().minus(before));
         });
         watchers.shutdown();
         print(
                 "%s the job has ended after %.0f s: %s",
                 Records.time(System.nanoTime()), started.elapsed(), started.phase());
-        use("until_first_iteration", untilFirstIteration.get().minus(before));
         use("night", meters.read().minus(before));
         analysts.join();
         watch(started::saveIterations);
