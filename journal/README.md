@@ -90,6 +90,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Whole reads](whole-reads.md) | What a deletion in an attached catalog may rest on |
 | [The identity of sources](identity-of-sources.md) | How a model knows what has fed it, whatever is renamed or restored |
 | [Unloading](unloading.md) | The nodes encode the pieces of a file, and the client joins them |
+| [A package for Python](python-package.md) | Arrow and pandas over the protocols of loading and unloading |
 | [Binding a view once](binding-views.md) | How a view keeps its meaning, whatever becomes of its tables' columns |
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
 | [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |

@@ -27,7 +27,7 @@ final class PiecesTest {
     }
 
     private static Optional<String> add(Pieces pieces, String piece, int offset, String text) throws IOException {
-        return pieces.add(new Fragment(piece, 1, 6, List.of(), Map.of(), offset, text.getBytes(UTF_8)))
+        return pieces.add(new Fragment(piece, 1, 6, List.of(), Map.of(), offset, text.getBytes(UTF_8), List.of()))
                 .map(bytes -> new String(bytes, UTF_8));
     }
 }

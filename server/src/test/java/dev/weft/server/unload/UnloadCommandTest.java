@@ -71,8 +71,8 @@ final class UnloadCommandTest {
 
     private static String data(String piece) {
         return "\"data\": "
-                + Json.write(
-                        List.of(new Fragment(piece, 1, piece.length(), List.of(), Map.of(), 0, piece.getBytes(UTF_8))));
+                + Json.write(List.of(new Fragment(
+                        piece, 1, piece.length(), List.of(), Map.of(), 0, piece.getBytes(UTF_8), List.of())));
     }
 
     private static void answer(HttpExchange exchange, String text) throws IOException {

@@ -17,19 +17,52 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Trino's own Python client, with SQLAlchemy, pandas and Ibis, whose parser Superset uses too. */
+/** Our Python package, as pip installs it, and Trino's own Python client, with SQLAlchemy, pandas and Ibis, whose parser Superset uses too. */
 final class PythonTest {
     private static final Path PYTHON = Distribution.sourceRoot().resolve("build/python/bin/python");
+    private static final Path PACKAGE = Distribution.sourceRoot().resolve("python");
     private static final Path SCRIPTS = Distribution.sourceRoot().resolve("testing/acceptance/src/test/python");
     private static final Pattern EXAMPLE = Pattern.compile("(?ms)^```python\\n(.*?)^```");
 
     private static final Pattern SCALAR_SCORING =
             Pattern.compile("(?<!TABLE\\((system\\.)?)\\b(predict|explain_prediction)\\(");
 
+    @TempDir
+    static Path installed;
+
     @BeforeAll
-    static void needsPython() {
+    static void installThePackage() {
         assumeTrue(Files.isExecutable(PYTHON), "./weft test found no micromamba, mamba or conda");
+        Command.run(
+                        SCRIPTS.resolve("install.sh").toString(),
+                        PYTHON.toString(),
+                        PACKAGE.toString(),
+                        installed.toString())
+                .orThrow();
+    }
+
+    @Test
+    void thePackageIsTyped() {
+        assertThat(python(List.of(
+                        "-m",
+                        "mypy",
+                        "--cache-dir=/dev/null",
+                        "--config-file=" + PACKAGE.resolve("pyproject.toml"),
+                        PACKAGE.resolve("src").toString())))
+                .startsWith("Success");
+    }
+
+    @Test
+    void thePackageMovesEveryTypeAllOrNothing() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("python_package")) {
+            python(List.of(
+                    SCRIPTS.resolve("package.py").toString(),
+                    LocalCluster.shared().server(0).toString(),
+                    "python_package"));
+            assertThat(sql.longValue("SELECT count(*) FROM copied")).isEqualTo(400_000);
+        }
     }
 
     @Test
@@ -42,7 +75,11 @@ final class PythonTest {
                 .results()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining());
-        String here = example.replaceAll("trino://[^\"]+", url("python_example"));
+        String here = example.replaceAll("trino://[^\"]+", url("python_example"))
+                .replace(
+                        "\"http://127.0.0.1:8080\"",
+                        "\"%s\", schema=\"python_example\""
+                                .formatted(LocalCluster.shared().server(0)));
         assertThat(here).isNotEqualTo(example);
         try (Sql sql = LocalCluster.shared().connectToNewSchema("python_example")) {
             try {
@@ -95,6 +132,9 @@ final class PythonTest {
     private static String python(List<String> arguments) {
         List<String> words = new ArrayList<>(List.of(PYTHON.toString()));
         words.addAll(arguments);
-        return Command.run(words, Map.of()).orThrow().out();
+        return Command.run(
+                        words, Map.of("PYTHONPATH", installed.resolve("wheel").toString()))
+                .orThrow()
+                .out();
     }
 }

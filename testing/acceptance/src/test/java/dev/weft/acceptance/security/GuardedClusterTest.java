@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
@@ -102,6 +103,33 @@ final class GuardedClusterTest {
         assertThat(cluster.http("http", worker.port(), "PUT", "/v1/info/state", "X-Trino-User", "admin")
                         .statusCode())
                 .isEqualTo(403);
+    }
+
+    @Test
+    void thePythonPackageSignsInAndHasOnlyItsUsersRights() {
+        Path root = Distribution.sourceRoot();
+        Path python = root.resolve("build/python/bin/python");
+        assumeTrue(Files.isExecutable(python), "./weft test found no micromamba, mamba or conda");
+        user("pythonista", 0).close();
+        admin.execute("CREATE TABLE inbox (n integer)");
+        admin.execute("GRANT INSERT ON inbox TO pythonista");
+        Command.run(
+                        List.of(
+                                python.toString(),
+                                "-B",
+                                root.resolve("testing/acceptance/src/test/python/guarded.py")
+                                        .toString(),
+                                cluster.host + ":" + cluster.port(1),
+                                cluster.dir.resolve("cluster.pem").toString(),
+                                "pythonista"),
+                        Map.of(
+                                "PYTHONPATH",
+                                root.resolve("python/src").toString(),
+                                "WEFT_PASSWORD",
+                                passwordOf("pythonista")))
+                .orThrow();
+        assertThat(admin.longValue("SELECT sum(n) FROM inbox")).isEqualTo(3);
+        admin.execute("DROP TABLE inbox");
     }
 
     @Test

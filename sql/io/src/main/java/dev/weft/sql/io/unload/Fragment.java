@@ -27,9 +27,10 @@ import java.util.Map;
  * @param size of the whole piece, in bytes
  * @param zonesLost the columns whose time zones the piece could not keep
  * @param unmarkedTexts the piece's guesses for {@link UnmarkedTexts}
+ * @param durations the columns of Parquet whose texts are intervals of days to seconds, which the Python package converts back
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"piece", "rows", "size", "zonesLost", "unmarkedTexts", "offset", "bytes"})
+@JsonPropertyOrder({"piece", "rows", "size", "zonesLost", "unmarkedTexts", "offset", "bytes", "durations"})
 @SuppressWarnings("ArrayRecordComponent") // Fragments are never compared.
 public record Fragment(
         String piece,
@@ -38,7 +39,8 @@ public record Fragment(
         List<String> zonesLost,
         Map<String, Long> unmarkedTexts,
         long offset,
-        @JsonDeserialize(converter = FromBase64.class) byte[] bytes) {
+        @JsonDeserialize(converter = FromBase64.class) byte[] bytes,
+        List<String> durations) {
     /** A page of this size passes through the smallest node's exchanges. */
     static final int BYTES_MAX = 1 << 20;
 
@@ -49,9 +51,10 @@ public record Fragment(
             new ArrayType(VARCHAR),
             new MapType(VARCHAR, BIGINT, new TypeOperators()),
             BIGINT,
-            VARBINARY);
+            VARBINARY,
+            new ArrayType(VARCHAR));
     static final Descriptor COLUMNS = Descriptor.descriptor(
-            List.of("piece", "rows", "size", "zones_lost", "unmarked_texts", "offset", "bytes"), TYPES);
+            List.of("piece", "rows", "size", "zones_lost", "unmarked_texts", "offset", "bytes", "durations"), TYPES);
 
     /** The JDK decodes with vector instructions, and Jackson a byte at a time. */
     static final class FromBase64 extends StdConverter<String, byte[]> {
@@ -62,6 +65,7 @@ public record Fragment(
     }
 
     Page toPage() {
-        return ResultRows.toPage(TYPES, List.of(List.of(piece, rows, size, zonesLost, unmarkedTexts, offset, bytes)));
+        return ResultRows.toPage(
+                TYPES, List.of(List.of(piece, rows, size, zonesLost, unmarkedTexts, offset, bytes, durations)));
     }
 }

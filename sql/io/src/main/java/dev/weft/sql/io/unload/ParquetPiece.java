@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A Parquet file of about one row group. */
@@ -87,8 +88,17 @@ final class ParquetPiece implements PieceWriter {
 
     @Override
     public List<String> zonesLost() {
+        return namesOf(ParquetValues::lostZones);
+    }
+
+    @Override
+    public List<String> durations() {
+        return namesOf(ParquetValues::isDuration);
+    }
+
+    private List<String> namesOf(Predicate<ParquetValues> wanted) {
         return IntStream.range(0, names.size())
-                .filter(column -> columns.get(column).lostZones())
+                .filter(column -> wanted.test(columns.get(column)))
                 .mapToObj(names::get)
                 .toList();
     }

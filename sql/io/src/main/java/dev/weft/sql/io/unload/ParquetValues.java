@@ -18,6 +18,7 @@ import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.LongTimestampWithTimeZone;
 import io.trino.spi.type.MapType;
 import io.trino.spi.type.RowType;
+import io.trino.spi.type.StandardTypes;
 import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeOperators;
@@ -51,6 +52,10 @@ final class ParquetValues {
 
     Type type() {
         return written;
+    }
+
+    boolean isDuration() {
+        return given.getBaseName().equals(StandardTypes.INTERVAL_DAY_TO_SECOND);
     }
 
     boolean lostZones() {

@@ -78,7 +78,15 @@ final class PieceEncoder implements TableFunctionDataProcessor, HoldsMemory {
         int offset = 0;
         do {
             byte[] bytes = file.getBytes(offset, Math.min(Fragment.BYTES_MAX, file.length() - offset));
-            ready.add(new Fragment(id, rows, file.length(), piece.zonesLost(), piece.unmarkedTexts(), offset, bytes));
+            ready.add(new Fragment(
+                    id,
+                    rows,
+                    file.length(),
+                    piece.zonesLost(),
+                    piece.unmarkedTexts(),
+                    offset,
+                    bytes,
+                    piece.durations()));
             offset += bytes.length;
         } while (offset < file.length());
         rows = 0;

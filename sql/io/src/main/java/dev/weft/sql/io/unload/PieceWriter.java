@@ -21,6 +21,10 @@ sealed interface PieceWriter permits ParquetPiece, TextPiece {
         return List.of();
     }
 
+    default List<String> durations() {
+        return List.of();
+    }
+
     default Map<String, Long> unmarkedTexts() {
         return Map.of();
     }
