@@ -72,6 +72,7 @@ final class SweeperTest {
                 List.of(),
                 List.of(),
                 groups(),
+                List.of(),
                 Set.of(),
                 Map.of(),
                 RepairPace.Share.USUAL);
@@ -110,6 +111,7 @@ final class SweeperTest {
                 List.of(),
                 List.of(),
                 groups(),
+                List.of(),
                 Set.of(),
                 Map.of(),
                 RepairPace.Share.USUAL);
