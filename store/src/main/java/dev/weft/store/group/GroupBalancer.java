@@ -64,6 +64,9 @@ public final class GroupBalancer {
     private final long mean;
     private final long tolerance;
 
+    /** A smaller group evens nothing out. It is still open, so writers would replace it, and its successor would move in turn. */
+    private final long shedBytesMin;
+
     private GroupBalancer(Triples triples, List<CopyGroup> groups, GroupSize size, Facts facts) {
         this.triples = triples;
         this.facts = facts;
@@ -88,6 +91,7 @@ public final class GroupBalancer {
                 .average()
                 .orElse(0);
         tolerance = Math.max(size.bytesMin(), (long) (TOLERANCE * mean));
+        shedBytesMin = size.bytesMin() / 2;
     }
 
     /** The groups that should begin to move, as they then are. */
@@ -170,7 +174,8 @@ public final class GroupBalancer {
         for (List<Member> to : steepestFirst) {
             long bytesMax = slope(from, to) * 3 / 4;
             Optional<CopyGroup> group = groups.stream()
-                    .filter(each -> facts.bytes(each) <= bytesMax && hasRoom(to, each))
+                    .filter(each -> shedBytesMin <= facts.bytes(each) && facts.bytes(each) <= bytesMax)
+                    .filter(each -> hasRoom(to, each))
                     .max(comparing(CopyGroup::sealed).thenComparingLong(facts::bytes));
             if (group.isPresent()) {
                 // Rather than copy a group twice, wait until the best place is free.

@@ -77,6 +77,10 @@ final class CountedCluster implements Regrouping.Disks, GroupBalancer.Facts {
         }
     }
 
+    void writeByKey(long key, long bytes) {
+        write(triples.forKey(key, this::isUsable).orElseThrow(), bytes);
+    }
+
     /** Puts each node in one group of this size, whatever the plan says, as data formats 1 and 2 have it. */
     void writeOnDisjointTriples(long bytes) {
         Lists.partition(members(), TriplePlan.COPIES).forEach(triple -> write(triple, bytes));

@@ -98,6 +98,19 @@ final class GroupBalancerTest {
                 .allSatisfy(member -> assertThat(cluster.bytesOn(member.id())).isLessThanOrEqualTo(300 * GB));
     }
 
+    /** The large group is too large to move, so the slope stays. A writer replaces each group that leaves its triple. */
+    @Test
+    void smallAppendsToAFullTripleAreNotChased() {
+        var cluster = new CountedCluster(4, 1, 0);
+        cluster.writeByKey(0, GB);
+        for (int append = 0; append < 100; append++) {
+            cluster.writeByKey(0, 1_000);
+            cluster.balance();
+        }
+        assertThat(cluster.balancedBytes).isZero();
+        assertThat(cluster.groupCount()).isEqualTo(2);
+    }
+
     private static void restartInTurn(CountedCluster cluster) {
         int restarted = 0;
         for (Member node : cluster.members()) {
