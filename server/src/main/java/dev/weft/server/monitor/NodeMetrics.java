@@ -9,6 +9,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.sql.trino.SqlEngine;
 import dev.weft.store.Store;
 import dev.weft.store.StoreStatus;
+import dev.weft.tensor.NativeUse;
 import dev.weft.training.job.TrainingService;
 import dev.weft.training.job.control.JobStatus;
 import dev.weft.training.job.records.Job;
@@ -100,6 +101,14 @@ public record NodeMetrics(
                 "training_budget_bytes",
                 "The memory that this node may spend on training.",
                 self.computes() ? trainingBytes : 0);
+        for (NativeUse use : NativeUse.values()) {
+            metricsScrape.gauge(
+                    "model_memory_bytes",
+                    "What training and scoring hold here outside the heap.",
+                    use.bytes(),
+                    "use",
+                    use.name().toLowerCase(Locale.ROOT));
+        }
     }
 
     private static void readInput(MetricsScrape metricsScrape) {

@@ -3,6 +3,7 @@ package dev.weft.training.scoring;
 import dev.weft.cluster.base.Clock;
 import dev.weft.store.Store;
 import dev.weft.tensor.Matrix;
+import dev.weft.tensor.NativeUse;
 import dev.weft.tensor.Quantization;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -158,6 +159,7 @@ final class PanelCache {
             return false;
         }
         usedBytes += bytes;
+        NativeUse.WEIGHTS.add(bytes);
         return true;
     }
 
@@ -176,6 +178,7 @@ final class PanelCache {
     private synchronized void free(Arena arena, long bytes) {
         arena.close();
         usedBytes -= bytes;
+        NativeUse.WEIGHTS.add(-bytes);
     }
 
     private static List<Span> cut(Span span) {

@@ -238,7 +238,9 @@ public final class MemoryPool {
 
     public void leave() {
         if (users.decrementAndGet() == 0) {
-            MemoryMapping.unmap(memory);
+            synchronized (this) {
+                idlePages.unmap();
+            }
             scratch.close();
             overflow.close();
         }
@@ -279,11 +281,19 @@ public final class MemoryPool {
         });
     }
 
+    private synchronized long take(long length, boolean urgent) {
+        long offset = takeRange(length, urgent);
+        if (offset != FreeRanges.NO_ROOM) {
+            idlePages.taken(offset, length);
+        }
+        return offset;
+    }
+
     /**
      * Takes a free range. Large blocks come from the far end. Otherwise small ones would settle in the hole that an old
      * version's tile has left, and the next version's tile, which has the same size, would no longer fit in it.
      */
-    private synchronized long take(long length, boolean urgent) {
+    private long takeRange(long length, boolean urgent) {
         boolean large = length > memory.byteSize() / LARGE_SHARE;
         long offset = large ? free.takeHighest(length) : free.takeLowest(length);
         if (offset == FreeRanges.NO_ROOM

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.executor.NodeMemory;
+import dev.weft.tensor.NativeUse;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -149,6 +150,22 @@ final class MemoryPoolTest {
         long resident = residentKilobytesOfMappingAt(address);
         pool.leave();
         assertThat(resident >> 10).as("resident megabytes").isLessThan(30);
+    }
+
+    @Test
+    void thePagesThatAPoolHoldsAreCountedUntilTheyAreGivenBack() {
+        long before = NativeUse.BLOCKS.bytes();
+        MemoryPool pool = new MemoryPool(256 << 20, scratch);
+        pool.allocate(8 << 20);
+        pool.allocate(64 << 20).release();
+        assertThat((NativeUse.BLOCKS.bytes() - before) >> 20).isBetween(72L, 76L);
+
+        pool.giveBackIdlePages();
+        pool.giveBackIdlePages();
+        assertThat((NativeUse.BLOCKS.bytes() - before) >> 20).isBetween(8L, 14L);
+
+        pool.leave();
+        assertThat(NativeUse.BLOCKS.bytes()).isEqualTo(before);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.weft.tensor.raw;
 
+import dev.weft.tensor.NativeUse;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,12 +24,13 @@ public final class Scratch {
     private MemorySegment replace(long bytes) {
         Thread owner = Thread.currentThread();
         MemorySegment larger = Malloc.allocate(bytes);
+        NativeUse.SCRATCH.add(bytes);
         MemorySegment outgrown = unfreed.put(owner, larger);
         memory.set(larger);
         if (outgrown == null) {
             Thread.ofVirtual().name("free-scratch").start(() -> freeAfter(owner));
         } else {
-            Malloc.free(outgrown);
+            free(outgrown);
         }
         return larger;
     }
@@ -39,6 +41,11 @@ public final class Scratch {
         } catch (InterruptedException e) {
             throw new IllegalStateException("Nobody else knows this thread", e);
         }
-        Malloc.free(unfreed.remove(owner));
+        free(unfreed.remove(owner));
+    }
+
+    private static void free(MemorySegment segment) {
+        Malloc.free(segment);
+        NativeUse.SCRATCH.add(-segment.byteSize());
     }
 }

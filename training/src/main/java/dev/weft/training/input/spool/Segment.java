@@ -4,6 +4,7 @@ import dev.weft.cluster.base.FanOut;
 import dev.weft.executor.memory.OverflowFile;
 import dev.weft.executor.memory.RandomAccessBytes;
 import dev.weft.store.Store;
+import dev.weft.tensor.NativeUse;
 import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.scan.KeyCounts;
@@ -63,8 +64,11 @@ final class Segment implements AutoCloseable {
                 index.pieces().stream().mapToLong(piece -> piece.bytes(slot)).sum());
         Arena arena = Arena.ofShared();
         OverflowFile file = new OverflowFile(scratch, "segment", PAGED_UNIT_BYTES);
+        long heldBytes = bytes <= IN_MEMORY_BYTES_MAX ? bytes : 0;
+        NativeUse.EXAMPLES.add(heldBytes);
         Runnable release = () -> {
             arena.close();
+            NativeUse.EXAMPLES.add(-heldBytes);
             file.close();
         };
         try {
