@@ -29,8 +29,7 @@ import java.util.stream.Stream;
  * when their time is up, or sooner if anything wants their room.
  *
  * <p>A copy lies under its own name in {@code kept/T/}, where T is the second at which its batch closed. So the disk is the
- * only index: memory holds a few figures for each of some two dozen batches, however many files there are,
- * and the names of the {@linkplain #borrowed borrowed} ones.
+ * only index: memory holds a few figures for each of some two dozen batches, however many files there are.
  */
 public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
     private static final Logger log = Logger.get(KeptCopies.class);
@@ -41,7 +40,6 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
     private static final class Batch {
         final long closesAt;
         final Multiset<Integer> groups = HashMultiset.create();
-        final Set<FileRef> borrowed = new HashSet<>();
         long bytes;
 
         Batch(long closesAt) {
@@ -112,31 +110,6 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
         Set<Integer> groups = new HashSet<>();
         batches.values().forEach(batch -> groups.addAll(batch.groups.elementSet()));
         return groups;
-    }
-
-    /**
-     * Some of the copies that their holders would not keep, such as a job's checkpoints, newest batch first. They are here because
-     * this node has left their group, and are of use only while their files are needed.
-     */
-    public synchronized List<FileRef> borrowed(int countMax) {
-        return batches.reversed().values().stream()
-                .flatMap(batch -> batch.borrowed.stream())
-                .limit(countMax)
-                .toList();
-    }
-
-    /** Deletes a {@linkplain #borrowed borrowed} copy. Any other stays. */
-    public synchronized void dropBorrowed(FileRef file) {
-        for (Batch batch : batches.values()) {
-            if (batch.borrowed.contains(file)) {
-                try {
-                    disk.delete(batch.nameOf(file));
-                    count(batch, file, -1);
-                } catch (IOException e) {
-                    log.debug(e, "Cannot delete the kept file %s", file);
-                }
-            }
-        }
     }
 
     /** The oldest copies go first. */
@@ -292,11 +265,6 @@ public final class KeptCopies implements DiskRoom.Yielding, AutoCloseable {
 
     private synchronized void count(Batch batch, FileRef file, int change) {
         batch.groups.setCount(file.group(), Math.max(0, batch.groups.count(file.group()) + change));
-        if (change < 0) {
-            batch.borrowed.remove(file);
-        } else if (!file.id().isKept()) {
-            batch.borrowed.add(file);
-        }
         batch.bytes += change * bytesOnDisk(file);
         bytes += change * bytesOnDisk(file);
     }

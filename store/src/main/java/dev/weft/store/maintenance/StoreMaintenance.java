@@ -31,7 +31,6 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Runs rounds of collection and repair for the whole cluster, on the leading gateway. It keeps nothing that it could
@@ -221,14 +220,6 @@ public final class StoreMaintenance {
                         group -> whole.contains(group) || !live.groups().contains(group));
     }
 
-    /** The leaver's copies that the holders delete in this round, or have deleted. It has no list of their groups, so it cannot tell. */
-    private List<FileRef> givenUp(CollectionHorizon horizon, Member node) {
-        return Stream.ofNullable(lastFindings.reports().get(node.id()))
-                .flatMap(report -> report.kept().borrowed().stream())
-                .filter(file -> horizon.covers(file) && !live.contains(file))
-                .toList();
-    }
-
     private Report sweep(
             Member node,
             List<CopyGroup> groups,
@@ -250,7 +241,6 @@ public final class StoreMaintenance {
                     ids(moving),
                     unlisted,
                     cleared,
-                    givenUp(horizon, node),
                     audits,
                     lastFindings.neighbours(node),
                     pace);

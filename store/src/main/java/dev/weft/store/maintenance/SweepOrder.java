@@ -20,7 +20,6 @@ import java.util.Set;
  * @param unlisted files of those groups that another holder has and that may yet turn out to be alive
  * @param clearedGroups the groups whose unlisted copies the node may give up: its own, and those that it has reported
  *     and whose holders have sound copies of all their files. In any other it may have the last ones
- * @param givenUp those of the node's {@linkplain Kept#borrowed borrowed} copies whose files have become garbage
  * @param audits groups whose copies the node must read again, because another node is waiting to give up its own
  * @param neighbours how many bytes each other node on the same disk keeps, if it keeps any
  */
@@ -31,7 +30,6 @@ record SweepOrder(
         List<Integer> movingGroups,
         List<FileRef> unlisted,
         Set<Integer> clearedGroups,
-        List<FileRef> givenUp,
         Set<Audit> audits,
         Map<String, Long> neighbours,
         RepairPace.Share pace) {
@@ -70,7 +68,7 @@ record SweepOrder(
     }
 
     /** A node's {@link dev.weft.store.disk.KeptCopies}, and the disk that they lie on. */
-    record Kept(long bytes, Set<Integer> groups, List<FileRef> borrowed, OptionalLong device) {}
+    record Kept(long bytes, Set<Integer> groups, OptionalLong device) {}
 
     /**
      * @param onDisk the good copies that the node has, garbage included

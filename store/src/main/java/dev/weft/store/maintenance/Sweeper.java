@@ -36,7 +36,6 @@ import java.util.TreeSet;
  */
 public final class Sweeper {
     private static final int DELETIONS_PER_SWEEP_MAX = 10_000;
-    private static final int BORROWED_PER_REPORT_MAX = 256;
 
     /** The stamp of a list whose editing failed. It matches no order, since the stamps of real lists are odd. */
     private static final long BROKEN_LIST = 2;
@@ -125,7 +124,6 @@ public final class Sweeper {
                     .filter(file -> !isGarbage(file, sweepOrder))
                     .forEach(toFetch::add);
             repairer.assign(toFetch, sweepOrder.pace());
-            sweepOrder.givenUp().forEach(copies.kept()::dropBorrowed);
             expire(sweepOrder, missing);
             neighbours.update(sweepOrder.neighbours());
             return report(holdings, audited);
@@ -219,11 +217,7 @@ public final class Sweeper {
                 repairer.roomBytes(),
                 groups,
                 audited,
-                new Kept(
-                        unneeded.bytes(),
-                        unneeded.groups(),
-                        unneeded.borrowed(BORROWED_PER_REPORT_MAX),
-                        unneeded.disk().device()));
+                new Kept(unneeded.bytes(), unneeded.groups(), unneeded.disk().device()));
     }
 
     private void requireList(long stamp) {

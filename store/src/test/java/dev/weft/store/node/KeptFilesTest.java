@@ -206,38 +206,6 @@ final class KeptFilesTest {
     }
 
     @Test
-    void aLeaverKeepsACheckpointOnlyForAsLongAsTheHoldersDo() throws IOException {
-        start(4);
-        Table model = commit("m", CopyPlacement.upTo(3));
-        Table table = commit("t", CopyPlacement.table());
-        runMaintenance();
-        for (Table files : List.of(model, table)) {
-            moveToTheOtherNode(files.data().group());
-        }
-        assertThat(kept(model.data())).hasSize(1);
-
-        drop("m");
-        drop("t");
-        runMaintenance();
-
-        assertThat(kept(model.data())).isEmpty();
-        assertThat(kept(table.data()).size()).isGreaterThanOrEqualTo(3);
-    }
-
-    private void moveToTheOtherNode(int id) {
-        Snapshot snapshot = cluster.catalog().snapshot();
-        CopyGroup group = CopyGroup.in(snapshot, id).orElseThrow();
-        List<Member> target = Member.allIn(snapshot).stream()
-                .filter(member -> !member.id().equals(group.nodes().getFirst()))
-                .toList();
-        cluster.catalog()
-                .commit(Transaction.on(snapshot)
-                        .put(CopyGroup.key(id), group.boundFor(target))
-                        .build());
-        runMaintenance();
-    }
-
-    @Test
     void keptFilesCountAsFreeAndTheOldestGiveWayToAWrite() throws IOException {
         bytes = new byte[FILE_BYTES];
         capacity = 45 << 20;

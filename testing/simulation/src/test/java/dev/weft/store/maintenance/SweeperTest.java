@@ -72,7 +72,6 @@ final class SweeperTest {
                 List.of(),
                 List.of(),
                 groups(),
-                List.of(),
                 Set.of(),
                 Map.of(),
                 RepairPace.Share.USUAL);
@@ -111,7 +110,6 @@ final class SweeperTest {
                 List.of(),
                 List.of(),
                 groups(),
-                List.of(),
                 Set.of(),
                 Map.of(),
                 RepairPace.Share.USUAL);
