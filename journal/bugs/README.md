@@ -348,6 +348,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Saves and third copies filled one disk while others had room, which cost the job its attempt](one-short-disk-cost-a-job-its-attempt.md) |  | fixed |
 | PROMISE | [A backup held versions beyond keep_versions, with deleted rows](backup-holds-uncounted-versions.md) | R5 | fixed |
 | PROMISE | [Tables' files moved to and fro for as long as a job ran](balancer-chased-a-jobs-files.md) |  | fixed |
+| PROMISE | [Beside small appends, the balancer moved a new group every two seconds, without end](balancer-chased-small-appends.md) |  | fixed |
+| PROMISE | [The balancer moved a job's files, and the nodes that gave them up kept them for a day](leaver-kept-dead-checkpoints.md) |  | fixed |
 | PROMISE | [After an upgrade, a backup that had broken off blocked restores and expiry](broken-off-backup-of-format-3-blocked-restores.md) |  | fixed |
 | PROMISE | [While some manifest was lost, a reader whose snapshot had expired was told that its file was lost](collected-file-is-called-lost-beside-a-lost-manifest.md) |  | fixed |
 | PROMISE | [`CREATE MODEL` reported a lack of machines as the user's mistake](commands-blamed-the-user-for-dead-nodes.md) |  | fixed |

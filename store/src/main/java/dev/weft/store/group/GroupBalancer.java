@@ -29,6 +29,9 @@ public final class GroupBalancer {
         /** Only those of tables. A job's files come and go within minutes, and moves that followed them would never end. */
         long bytes(CopyGroup group);
 
+        /** With those of jobs and models, which a move copies too. */
+        long allBytes(CopyGroup group);
+
         /** Whether all of the group's holders have answered, and have all its files. */
         boolean isWhole(CopyGroup group);
 
@@ -63,8 +66,6 @@ public final class GroupBalancer {
     private final List<CopyGroup> moves = new ArrayList<>();
     private final long mean;
     private final long tolerance;
-
-    /** A smaller group evens nothing out. It is still open, so writers would replace it, and its successor would move in turn. */
     private final long shedBytesMin;
 
     private GroupBalancer(Triples triples, List<CopyGroup> groups, GroupSize size, Facts facts) {
@@ -174,8 +175,7 @@ public final class GroupBalancer {
         for (List<Member> to : steepestFirst) {
             long bytesMax = slope(from, to) * 3 / 4;
             Optional<CopyGroup> group = groups.stream()
-                    .filter(each -> shedBytesMin <= facts.bytes(each) && facts.bytes(each) <= bytesMax)
-                    .filter(each -> hasRoom(to, each))
+                    .filter(each -> isWorthMoving(each) && facts.bytes(each) <= bytesMax && hasRoom(to, each))
                     .max(comparing(CopyGroup::sealed).thenComparingLong(facts::bytes));
             if (group.isPresent()) {
                 // Rather than copy a group twice, wait until the best place is free.
@@ -188,6 +188,14 @@ public final class GroupBalancer {
             }
         }
         return false;
+    }
+
+    /**
+     * A tiny group evens nothing out. It is still open, so writers would replace it, and its successor would move in turn.
+     * One that holds mostly a job's files waits until those are gone, since the leaver would keep them for a day.
+     */
+    private boolean isWorthMoving(CopyGroup group) {
+        return facts.bytes(group) >= Math.max(shedBytesMin, facts.allBytes(group) / 2);
     }
 
     /** By how much the nodes that would give up a copy are fuller than those that would get one. */

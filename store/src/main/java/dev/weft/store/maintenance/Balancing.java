@@ -84,6 +84,11 @@ final class Balancing {
             }
 
             @Override
+            public long allBytes(CopyGroup group) {
+                return findings.live().bytes(group.id());
+            }
+
+            @Override
             public boolean isWhole(CopyGroup group) {
                 return findings.isWhole(group)
                         && CopyGroup.in(snapshot, group.id()).equals(Optional.of(group));

@@ -24,6 +24,9 @@ final class CountedCluster implements Regrouping.Disks, GroupBalancer.Facts {
     final Set<String> down = new HashSet<>();
     final Map<String, Long> diskBytes = new HashMap<>();
 
+    /** What each group holds of jobs' files, beside the tables'. */
+    long jobBytesPerGroup;
+
     /** The bytes that the balancer has had copied. */
     long balancedBytes;
 
@@ -146,6 +149,11 @@ final class CountedCluster implements Regrouping.Disks, GroupBalancer.Facts {
     double chanceOfLoss(int disks) {
         double nodes = members.size();
         return triplesInUse() * (disks / nodes) * ((disks - 1) / (nodes - 1)) * ((disks - 2) / (nodes - 2));
+    }
+
+    @Override
+    public long allBytes(CopyGroup group) {
+        return bytes(group) + jobBytesPerGroup;
     }
 
     @Override

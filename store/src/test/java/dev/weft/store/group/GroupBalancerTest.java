@@ -111,6 +111,21 @@ final class GroupBalancerTest {
         assertThat(cluster.groupCount()).isEqualTo(2);
     }
 
+    @Test
+    void groupsThatHoldMostlyAJobsFilesMoveOnlyOnceThoseAreGone() {
+        var cluster = new CountedCluster(4, 1, 0);
+        for (int file = 0; file < 10; file++) {
+            cluster.writeByKey(0, GB);
+        }
+        cluster.jobBytesPerGroup = 2 * GB;
+        cluster.balance();
+        assertThat(cluster.balancedBytes).isZero();
+
+        cluster.jobBytesPerGroup = 0;
+        cluster.balance();
+        assertThat(cluster.balancedBytes).isPositive();
+    }
+
     private static void restartInTurn(CountedCluster cluster) {
         int restarted = 0;
         for (Member node : cluster.members()) {
