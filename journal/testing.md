@@ -416,3 +416,31 @@ The disks grew by **574** beyond what appends explain, which we have not traced.
 **It is not the heap.** A review had guessed so, from a shorter run. We read the JVMs' own account every 20 s, and their heaps stood at 891 and 711 MB in every reading that we looked at, from the tenth minute to the end. Gateway 2 stayed near 1,420 MB for 100 minutes, and then gained 100 in ten.
 Of that, 90 lay outside the JVM's account, where the job's blocks are. That fits a larger share of the job, as the other nodes were starved by tests that had just begun, but nothing measured the share.
 The next step is a metric of what a job holds, and a night on a quiet machine. The one with `--threads 4`, which has a large node's collector, has not run.
+
+## Before the tenth night
+
+Two nights of a few minutes ran on busy cores, with the kernel's map of two gateways read every 15 s, and the files on the disks sorted by kind.
+
+**The disks had two faults of the balancer's.** It [chased small appends](bugs/balancer-chased-small-appends.md), and its leavers [kept the job's files](bugs/leaver-kept-dead-checkpoints.md). Both come and go with the balance of the nodes, which fits a check that
+passed on some nights. The ninth's disks are gone, so we cannot show that they caused its 574. Logs took 12 kB on the node that we looked at, and the catalog's log and the audit log are judged apart.
+
+**The steps of memory are the job's share.** A node now reports what it holds for models, as `weft_model_memory_bytes`. In one reading it gave 27 and 48 MB of blocks and 33 of examples, where the kernel had 28, 47 and 32.
+
+| Part of a gateway | MB | Whether it comes back |
+|---|---|---|
+| The job's blocks | From 0 to 106. One node went from 30 to 106 in the 15 s in which another went from 45 to 0 | With each attempt |
+| The job's examples | 32 on a node that trains | When it is left out |
+| Malloc, without the examples | 155 to 200, of which one trim gave back 35 | Every 30 s |
+| Stacks | 25 to 32 | They follow the threads |
+| Direct buffers | 3 to 13 | `DirectGarbage` bounds them, and a `RunCursor` holds one row of them |
+
+So a gateway that is left out as slow, or takes over from one that is, moves by 50 to 140 MB, where the night allows 30. That is no leak, and it could as well hide one: the third night had one gateway at 1,347 kB a minute and the other at -1,003.
+The system could hold that level only by touching the memory of the largest share on every node, which would waste it. **So we replaced that rule,** with three that keep its limit of 500 kB a minute.
+
+| Rule | What it catches |
+|---|---|
+| A surviving node's resident memory, less the job's blocks and examples in the same reading | Every leak outside those two, even while the node's share shrinks. Scratch and cached weights stay in it |
+| The blocks of all nodes together, and one copy of the examples | A job that needs more and more. The old rule allowed 500 on each node |
+| No node holds a byte of either, a minute after the job | A pool or a segment that any attempt has left behind |
+
+The night still prints the old figure, without judging it. A night is judged as soon as it ends, and no longer waits for the quiet run to catch up first.

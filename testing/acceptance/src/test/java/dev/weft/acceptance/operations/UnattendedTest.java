@@ -165,6 +165,7 @@ final class UnattendedTest {
             Await.until("it is not ready", () -> Pages.get(follower, "/ready").statusCode() == 503);
             assertThat(Pages.get(follower, "/health").statusCode()).isEqualTo(200);
             assertThat(metric(follower, "jvm_memory_used_bytes")).isNotEmpty();
+            assertThat(metric(follower, "weft_model_memory_bytes")).hasSize(4);
         } finally {
             others.forEach(LocalNode::resume);
         }

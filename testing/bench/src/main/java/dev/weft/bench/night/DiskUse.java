@@ -6,13 +6,13 @@ import java.util.LongSummaryStatistics;
 import java.util.regex.Pattern;
 
 /**
- * The kilobytes that one or more nodes take on their disks, and the two logs' parts of them.
+ * The kilobytes that one or more nodes take on their disks, and the parts of them that are the two logs and the unneeded files that are kept.
  *
  * @param catalog only the segments of the catalog's log, and nothing else that lies in their folders
  * @param catalogEntries the most entries that one node has in its closed segments
  */
-record DiskUse(long all, long catalog, long audit, long catalogEntries) {
-    static final DiskUse NONE = new DiskUse(0, 0, 0, 0);
+record DiskUse(long all, long catalog, long audit, long kept, long catalogEntries) {
+    static final DiskUse NONE = new DiskUse(0, 0, 0, 0, 0);
 
     /** Matches a line of du. A segment is named after its first entry. */
     private static final Pattern SEGMENT =
@@ -31,6 +31,7 @@ record DiskUse(long all, long catalog, long audit, long catalogEntries) {
                 kilobytesIn(node, sizes),
                 catalog,
                 kilobytesIn(node.resolve("audit"), sizes),
+                kilobytesIn(node.resolve("store/kept"), sizes),
                 starts.getCount() == 0 ? 0 : starts.getMax() - starts.getMin());
     }
 
@@ -39,6 +40,7 @@ record DiskUse(long all, long catalog, long audit, long catalogEntries) {
                 all + other.all,
                 catalog + other.catalog,
                 audit + other.audit,
+                kept + other.kept,
                 Math.max(catalogEntries, other.catalogEntries));
     }
 

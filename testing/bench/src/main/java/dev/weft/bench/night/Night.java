@@ -1,12 +1,13 @@
 package dev.weft.bench.night;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.weft.bench.analysts.SteadyLoad;
 import dev.weft.bench.results.ResultFile;
 import dev.weft.bench.workload.Freight;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
-import dev.weft.harness.Metrics;
 import dev.weft.harness.Sql;
 import dev.weft.store.FileRef;
 import java.io.UncheckedIOException;
@@ -63,6 +64,11 @@ public final class Night implements Callable<Integer> {
     private static final int CATALOG_ENTRIES_MAX = 7000;
 
     private static final Duration READING_INTERVAL = Duration.ofMinutes(1);
+
+    /** A reading does not wait out the pause of a node whose own memory is not judged. */
+    private static final Duration MORTAL_PATIENCE = Duration.ofSeconds(2);
+
+    private static final String BESIDE_THE_JOB = "resident_beside_the_job_kilobytes";
     private static final Pattern THIRD_COPY =
             Pattern.compile("Version (\\d+) of model 'freight' has three copies, after (\\d+) ms");
 
@@ -126,11 +132,11 @@ public final class Night implements Callable<Integer> {
                         .start()) {
             print("seed %d; the nodes are in %s", seed, cluster.dir());
             runNight(cluster, freight, quiet);
-            judgeGrowth(cluster);
             try (Sql sql = cluster.connect()) {
                 judgeJob(sql);
                 lastSeen = Bits.latest(sql);
             }
+            judgeLeftovers(cluster);
             cluster.killAll();
             compare(lastSeen, quiet);
         }
@@ -165,6 +171,7 @@ public final class Night implements Callable<Integer> {
                     readResources(cluster);
                     appendAndReadTables(cluster, freight, load);
                 }
+                judgeGrowth(cluster);
                 figures.put("faults", String.join("; ", faults.get()));
                 analysts.get();
                 comparisons.get();
@@ -213,6 +220,8 @@ public final class Night implements Callable<Integer> {
 
     private void readResources(LocalCluster cluster) {
         DiskUse allDisks = DiskUse.NONE;
+        long blocks = 0;
+        long examples = 0;
         versionFiles.forgetDisks();
         for (LocalNode node : cluster.nodes()) {
             THIRD_COPY
@@ -224,16 +233,19 @@ public final class Night implements Callable<Integer> {
             allDisks = allDisks.plus(disk);
             versionFiles.lookAt(node.dir());
             print(
-                    "%s: %d MB resident, %d threads, %d open files, %d MB on disk",
+                    "%s: %d threads, %d open files, %d MB on disk, of which %d are unneeded and kept",
                     node,
-                    read(node, "resident_kilobytes", each -> each.residentBytes() / 1000) / 1000,
                     read(node, "threads", LocalNode::threads),
                     read(node, "open_files", LocalNode::openFiles),
-                    read(node, "disk_kilobytes", _ -> disk.all()) / 1000);
-            if (Faults.survives(node)) {
-                readMemoryParts(node);
-            }
+                    read(node, "disk_kilobytes", _ -> disk.all()) / 1000,
+                    read(node, "kept_kilobytes", _ -> disk.kept()) / 1000);
+            Map<MemoryPart, Long> parts = readMemory(node);
+            blocks += parts.get(MemoryPart.JOB_BLOCKS);
+            examples = Math.max(examples, parts.get(MemoryPart.JOB_EXAMPLES));
         }
+        // The nodes divide the blocks among them, but each of them holds the same examples.
+        gauges.add("job_kilobytes", blocks + examples);
+        gauges.add("kept_kilobytes", allDisks.kept());
         gauges.add("disk_kilobytes", allDisks.all());
         gauges.add("catalog_kilobytes", allDisks.catalog());
         gauges.add("catalog_entries", allDisks.catalogEntries());
@@ -241,10 +253,23 @@ public final class Night implements Callable<Integer> {
         gauges.add("beside_logs_kilobytes", allDisks.besideTheLogs());
     }
 
-    private void readMemoryParts(LocalNode node) {
-        for (MemoryPart part : MemoryPart.values()) {
-            read(node, part.gauge(), each -> part.kilobytesIn(Metrics.of(each, Await.PATIENCE)));
-        }
+    private Map<MemoryPart, Long> readMemory(LocalNode node) {
+        Map<MemoryPart, Long> parts = MemoryPart.of(node, Faults.survives(node) ? Await.PATIENCE : MORTAL_PATIENCE);
+        long resident = read(node, "resident_kilobytes", each -> each.residentBytes() / 1000);
+        parts.forEach((part, kilobytes) -> gauges.add(node + "." + part.gauge(), kilobytes));
+        gauges.add(node + "." + BESIDE_THE_JOB, resident - jobKilobytes(parts));
+        print(
+                "%s: %d MB resident; %s",
+                node,
+                resident / 1000,
+                parts.entrySet().stream()
+                        .map(part -> part.getKey().label() + " " + part.getValue() / 1000)
+                        .collect(joining(", ")));
+        return parts;
+    }
+
+    private static long jobKilobytes(Map<MemoryPart, Long> parts) {
+        return parts.get(MemoryPart.JOB_BLOCKS) + parts.get(MemoryPart.JOB_EXAMPLES);
     }
 
     /** A node that is down reads as 0. */
@@ -290,8 +315,11 @@ public final class Night implements Callable<Integer> {
         }
         figures.put("medians_of_second_and_last_quarter", growth);
         for (LocalNode node : cluster.nodes().stream().filter(Faults::survives).toList()) {
+            print(
+                    "with its share of the job, %s's resident memory grew by %.0f kB a minute",
+                    node, gauges.growth(node + ".resident_kilobytes") / minutesApart);
             for (String gauge :
-                    List.of("resident_kilobytes", MemoryPart.LIVE_HEAP.gauge(), MemoryPart.DIRECT_BUFFERS.gauge())) {
+                    List.of(BESIDE_THE_JOB, MemoryPart.LIVE_HEAP.gauge(), MemoryPart.DIRECT_BUFFERS.gauge())) {
                 double memoryRate = gauges.growth(node + "." + gauge) / minutesApart;
                 judge(memoryRate <= KILOBYTES_A_MINUTE_MAX, "%s.%s grew by %.0f a minute", node, gauge, memoryRate);
             }
@@ -304,7 +332,22 @@ public final class Night implements Callable<Integer> {
                         gauges.late(name));
             }
         }
+        double jobRate = gauges.growth("job_kilobytes") / minutesApart;
+        judge(jobRate <= KILOBYTES_A_MINUTE_MAX, "on all nodes together, the job grew by %.0f kB a minute", jobRate);
         judgeDisks(cluster.gateways(), minutesApart);
+    }
+
+    /** A node's share of the job comes and goes, so it is left out of the node's growth. None of it may outlast the job. */
+    private void judgeLeftovers(LocalCluster cluster) throws InterruptedException {
+        Thread.sleep(READING_INTERVAL);
+        for (LocalNode node : cluster.nodes()) {
+            Map<MemoryPart, Long> parts = MemoryPart.of(node, Await.PATIENCE);
+            judge(
+                    parts.get(MemoryPart.HEAP) > 0 && jobKilobytes(parts) == 0,
+                    "a minute after the job, %s held %d kB for it",
+                    node,
+                    jobKilobytes(parts));
+        }
     }
 
     /**
