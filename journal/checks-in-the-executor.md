@@ -32,7 +32,7 @@ Dealing files out stays for a job that has no attempt: owed checks, a search's v
 ## What it gains
 
 The model has 50 million parameters in 8 bits and the default optimizer. It trained on four local nodes, on eleven cores of a busy Zen 5, in three jobs of 25 to 27 iterations with a check of 4,096 rows after every ten. The fingerprints and held-out losses were equal.
-Old and new ran in turn, but the three old runs of that series passed their limit of 150 s. So the only whole old run is an earlier one, on a machine that was half as busy. The last three new runs were of 267e831d, which is described below.
+Old and new ran in turn, but the three old runs of that series passed their limit of 150 s. So the only whole old run is an earlier one, on a machine that was half as busy. The last three new runs were of 267e831d, which is described below. That commit was not kept, so they cannot be run again.
 
 | Seconds | The three jobs | A check | From the last commit to the end |
 |---|---|--:|--:|
@@ -57,8 +57,8 @@ Three quarters of a check's bytes are float32 sums, which is the price of `predi
 
 ## What is left
 
-The check for a constant still scores its rows from the gateway, which is slow for a large model whose loss has not beaten a constant's. 267e831d moves it to the job's nodes, and scores the published version from a job's first commit on.
-It is not merged: it shifts the simulation's schedules, so that none has an unreadable piece, and two searches fail the referee. In the one that we replayed, a trial tied with the recorded loss of a lost published version and was withheld, as the manual says. `SearchReferee` takes a lost rival for beaten, so it seems to be the referee that must change. A hand-written classifier also loads its version on one node, to learn whether it predicts logits.
+The check for a constant still scores its rows from the gateway, which is slow for a large model whose loss has not beaten a constant's. 267e831d moved it to the job's nodes, and scored the published version from a job's first commit on.
+**That commit and its branch, `w-checks-constant`, no longer exist,** so this paragraph is all that is left of it. It was never merged: it shifts the simulation's schedules, so that none has an unreadable piece, and two searches fail the referee. In the one that we replayed, a trial tied with the recorded loss of a lost published version and was withheld, as the manual says. `SearchReferee` takes a lost rival for beaten, so it seems to be the referee that must change. A hand-written classifier also loads its version on one node, to learn whether it predicts logits.
 
 ## A second reader
 

@@ -12,7 +12,7 @@ The smallest cluster that answers them is 13 machines of eight cores for the wor
 ## Speed
 
 Each run trained for four minutes on a fresh cluster and table, new and old in turn, with the seeds 3911 to 3913. `rack` had 14 machines of its own. All were Zen 5. The new build, 785a5d5, was a draft of
-"Compare links by their whole time". Nodes that share a machine have cheap links between them, which flatters both builds beside the earlier runs. Each peak was measured on one machine, and multiplied.
+"Compare links by their whole time" (ee451f95), and was not kept. Nodes that share a machine have cheap links between them, which flatters both builds beside the earlier runs. Each peak was measured on one machine, and multiplied.
 
 | Samples a second, whole statement | 19a2af73, mixed | int8 | Times | Target |
 |---|---|---|---|---|
@@ -78,7 +78,7 @@ The first kill cost more, since commits were then 54 s apart and not 14. A twelf
 
 Our first healthy hour never ran. We began it before the benchmark above had ended, so it deleted that one's appends, reported the gap as wrong answers, and stopped. We noticed an hour later.
 
-**The second blamed nobody.** For 59 minutes, 503fb2a trained in one attempt at 2.30 iterations a second, beside the analysts, an append a second, and the merger. All 21,443 answers were right.
+**The second blamed nobody.** For 59 minutes, 503fb2a (a build of that evening, whose commit was not kept) trained in one attempt at 2.30 iterations a second, beside the analysts, an append a second, and the merger. All 21,443 answers were right.
 That build has the short path: lookups took 5 ms in the median and 23 ms at the 99th percentile. In the first healthy minute above, on the same machines, they had taken 32 and 85 ms.
 
 ## Repair and balancing beside a job

@@ -299,10 +299,10 @@ are the report's, which has two for each `recover-behind`.
 Besides the hang, which b26f852 mended, they found three bugs in the system:
 
 1. **A changed password could still write.** A gateway that was cut off checked it against what it last knew, and the statement ran when the cut healed.
-   Such a sign-in now gives no rights (33b994f).
+   Such a sign-in now gives no rights (82903dca).
 2. **An export that broke off looked whole** to a client that accepts gzip, as our new HTTP client happens to: compression dropped the length. `weft export`
    was not affected. Nothing under `/weft/` is compressed now (634d99c), and the checker asks both ways.
-3. **A dedicated gateway said only "No worker nodes available"** after a pause or in a cut (2653186).
+3. **A dedicated gateway said only "No worker nodes available"** after a pause or in a cut (932dad0c).
 
 The records also showed that `optimize` was not restarted after a node failed, which broke no rule. And seed 904 found [a slow scrubber](copy-placement.md).
 

@@ -380,12 +380,12 @@ It now runs those 20 and 80 more, with the same assertions, and counts 23 takeov
 
 ## The seventh night
 
-It ran on a busy machine, with the fixes to spares, connections and scratch, of which the last has since been taken back. It failed, since one gateway's memory grew by 551 kB a minute; the other's grew by 278.
+[It ran](runs/20270109T162636-night-a879f6d.json) on a busy machine, in a commit that was not kept, with the fixes to spares, connections and scratch, of which the last has since been taken back. It failed, since one gateway's memory grew by 551 kB a minute; the other's grew by 278.
 Threads, open files and disks kept their limits, and no answer was wrong.
 
 ## The eighth night
 
-[It ran](runs/20270109T203510-night-e2a7d66.json) on a busy machine, on ae213a6a with the fixes to scratch and to the pool's pages. It failed: one gateway's memory grew by 1,600 kB a minute, while the other's fell by 49. Threads, open files and disks kept their limits.
+[It ran](runs/20270109T203510-night-e2a7d66.json) on a busy machine, on ae213a6a with the fixes to scratch and to the pool's pages, in a commit that was not kept. It failed: one gateway's memory grew by 1,600 kB a minute, while the other's fell by 49. Threads, open files and disks kept their limits.
 
 That gateway did not creep. It rose by 60 MB in the 41st minute and by 85 in the 105th, each time just after a fault of another node, and was level in between.
 To see what such steps are made of, a night of 22 minutes with a fault every minute ran on bb4019ec, and the JVMs' own account was read every 20 s. It failed too, with 1,963 and 5,827 kB a minute, in quarters in which code is still being compiled.

@@ -1,5 +1,7 @@
 # Trino's later fixes
 
+The commits that the tables below name are Trino's, and are not in this repository.
+
 An outside test found three kinds of wrong answer in 45dc9e81 by reading what Trino had fixed since 483: [draws](bugs/rules-repeated-merged-or-moved-a-draw.md), [a mean of decimals](bugs/mean-of-wide-decimals-lost-its-scale.md) and [a trimmed `CHAR`](bugs/trimmed-char-lost-its-spaces.md).
 If three were found that way, more would be. [Our own searches](mending-trino.md) had compared 212,000 random statements with DuckDB, and had met none of those below.
 
