@@ -1,6 +1,6 @@
 # The two losses that are left, and why we think that no fix exists
 
-[The second reading](#the-second-reading) accepts this argument only in part. [The last section](#what-is-left-now) has what still stands.
+[The second reading](#the-second-reading) accepts this argument only in part. [A later section](#what-is-left-now) has what still stands, and [the proof for large clusters](#seven-workers-or-more) completes it.
 
 Any loss can be prevented by confirming nothing. So a *fix* here is a change that prevents the loss and keeps these three things, which release 19a2af73 documents:
 
@@ -410,8 +410,53 @@ They were read, and not run again.
 |---|---|
 | A resumed gateway, or most on old disks, beside too few workers or witnesses that go back | Accepted in the sixth and seventh readings |
 | The same where the witnesses of a change are wiped together | Accepted in the sixth reading, since no disk has a trace. The fix above does not touch it, so the README names wiping again |
-| Seven workers or more, of which two witnesses forget with the gateways | **No proof.** A larger panel would outlast two. Some number defeats every panel, so six seats are a choice |
+| Seven workers or more, of which two witnesses forget with the gateways | **No proof** then. A larger panel would outlast two. Some number defeats every panel, so six seats are a choice. [The proof came later](#seven-workers-or-more) |
 | Old disks under all holders of a write, and a missing mount that leaves no note | Accepted in the second and sixth readings |
 | A disk that lies about a sync, every copy lost, and `weft recover` | No running node has the bytes. Accepted |
 | Another program's commit in Weft's folder | [Accepted](honest-limits-of-tables.md#a-second-readers-verdicts) |
-| An attached file without an ETag, replaced by one of the same size and time | **A price, and no proof.** A checksum of its content would tell them apart, for one more read of every file |
+| An attached file without an ETag, replaced by one of the same size and time | **A price, and no proof.** A checksum of its content would tell them apart, for one more read of every file. [Since mended](replaced-files.md) |
+
+## Seven workers or more
+
+This row had only a choice. Here is what holds for **any** protocol. To *forget* is to be resumed from an earlier snapshot, which a node cannot tell from a pause, or to be put back to an old disk where a start needs no more workers than running does.
+The gateways forget in every run below, or those that have the change and are not cut off. A worker has a *trace* of a change if its state would differ without it.
+
+**The bound.** If a protocol must serve while any *f* workers are unreachable, and must lose nothing when any *k* forget, then each change has a trace on *f* + *k* + 1 workers before it is confirmed.
+
+*Proof.* Suppose that some change is confirmed with traces on at most *f* + *k*. At that moment cut off *f* of those, delay all messages that are under way, and resume the others and the gateways from snapshots of just before the change.
+In a second run no change is sent, the same *f* are cut off, and the same nodes are only paused. Every node that can be reached is the same in both, and so is its clock. They must serve in the second, so they serve in the first, without the change. ∎
+
+Three things follow.
+
+1. **The change must itself be confirmed without any *f*,** so that takes 2*f* + *k* + 1 workers. With *n*, no protocol outlasts *n* - 2*f* that forget. Two of three, three of four, three of five and four of six meet this bound exactly, which `PanelTest` counts out from the product's own rule.
+2. **A read must hear *f* + *k* + 1 too.** If it hears fewer, let *f* of those have been cut off during a change, and the rest forget it. No lease can spare this, since a resumed node's lease is as good as a paused one's.
+3. **No size of cluster escapes two.** The premise that workers may die in turn demands service as they go, and a worker that is cut off or slow cannot be told from a dead one. So in a cluster of any size, cut off one after another until six are left.
+   These must serve without any two, so a change is then confirmed with only four traces. Cut off two of those, let two forget, and it is lost, though every worker is running. **So "two witnesses forget, among seven workers or more" has no fix.** Go on to five, and one suffices, as the rows above say.
+
+**What a larger panel does buy** is the runs in which more than six workers have been reachable throughout. That is a real gain, and the bound gives its least price. Where a rack may be lost, the traces must number *k* + 1 without any one rack.
+
+| Witnesses that may forget | Seats, to serve without any two | Syncs that a commit awaits, and answers that a read does | The same in three racks: seats, and syncs |
+|--:|--:|--:|--:|
+| 1, as built | 6 | 4 | 6, and 4 |
+| 2 | 7 | 5 | 9, and 6 |
+| 3 | 8 | 6 | 12, and 8 |
+| 395, the most among 400 | 400 | 398 | No rule: 132 is the most |
+
+Each row is defeated by one more, and the last by the restore of a whole site, which leaves no trace. In all rows of the second column three unreachable seats stop the catalog, and so do three of 400 in the last, or any rack.
+So the choice is not between a loss and none. Every protocol assumes a bound *k*, and each step up turns some run in which nobody forgets into a stop: with five of seven, four seats no longer serve.
+By the third point, no row but the first holds whenever six workers can be reached. So we state that one. To build a later row would narrow the loss and leave an assumption of the same kind, with a larger number and a further condition.
+
+**The other workers narrow what is left.** Each is an `Onlooker`, which sees a change within half a second, and stops gateways that lack it. That makes the loss known, perhaps after some wrong answers, and the bound shows that nothing which a commit does not await can do more.
+
+| Workers that witness | May be unreachable | May forget with the gateways | Defeats it, and every protocol |
+|--:|--:|--:|--:|
+| 3 | 1 | 0 | 1 |
+| 4 | 1 | 1 | 2 |
+| 5 | 2 | 0 | 1 |
+| 6, also in any larger cluster | 2 | 1 | 2 |
+
+The README and [the assumptions](../docs/guarantees.md#what-weft-assumes) give this bound, and `weft status` now names it for every number of witnesses. It had been silent for four and six.
+
+## An attached file that keeps its size and time
+
+[That is mended](replaced-files.md), by the file's time of change. For a mount that reports none truly, that entry shows that no amount of reading would do.

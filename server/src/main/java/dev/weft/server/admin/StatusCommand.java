@@ -120,18 +120,17 @@ public final class StatusCommand implements Callable<Integer> {
         }
         copies.waits().forEach(wait -> out.println("Repair waits for " + wait + "."));
         troubles.forEach(out::println);
-        witnessNote(seats, witnesses).ifPresent(out::println);
+        out.println(witnessNote(seats, witnesses));
         rackWarning(racksByMachine.values()).ifPresent(out::println);
         return up == rows.size() && copies.missing() == 0 && troubles.isEmpty();
     }
 
-    /** Says so where the catalog rests on more of what docs/guarantees.md assumes than it does in a large cluster. */
-    static Optional<String> witnessNote(long gateways, int witnesses) {
+    /** Names the fewest forgetful nodes that this shape does not outlast, as docs/guarantees.md has them. */
+    static String witnessNote(long gateways, int witnesses) {
         String resumed = gateways < 5 || witnesses == 0
                 ? "one gateway that is resumed from a snapshot"
                 : (witnesses == 1 ? "two" : "three") + " gateways that are resumed from snapshots";
-        return Optional.ofNullable(
-                switch (witnesses) {
+        return switch (witnesses) {
                     case 0, 1 ->
                         "Note: fewer than three workers witness the catalog, so most gateways on old disks, or %s, can lose changes unnoticed."
                                 .formatted(resumed);
@@ -140,8 +139,8 @@ public final class StatusCommand implements Callable<Integer> {
                                 .formatted(resumed);
                     case 3, 5 ->
                         "Note: an odd number of workers witness the catalog, so one that is put back or resumed together with gateways can lose changes unnoticed.";
-                    default -> null;
-                });
+                    default -> "%d workers witness the catalog. Of those, one may be put back or resumed together with gateways, but two can lose changes unnoticed.".formatted(witnesses);
+                };
     }
 
     /** @param racks the rack of each machine that stores files */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.log.EntryId;
@@ -92,6 +93,25 @@ final class PanelTest {
         assertThat(panel.fillUp(Set.of(seats.get(2)), members.subList(1, 3), voters))
                 .containsExactlyInAnyOrderElementsOf(seats.subList(1, 3));
         assertThat(panel.fillUp(Set.of(), members.subList(2, 3), voters)).isEmpty();
+    }
+
+    /** No rule outlasts more that forget, if it goes on without so many. See journal/losses-without-a-fix.md. */
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "4, 1, 1", "5, 2, 0", "6, 2, 1"})
+    void eachPanelOutlastsAsManyForgetfulWitnessesAsAnyRuleCould(int size, int mayBeDown, int mayForget) {
+        Set<Address> gateways = Set.of(new Address("a", 1), new Address("b", 1), new Address("c", 1));
+        Set<Seat> seats = Set.copyOf(IntStream.range(0, size)
+                .mapToObj(number -> new Seat("w" + number, new Address("w" + number, 1), number))
+                .toList());
+        Quorum quorum = new Quorum(new Voters(gateways, Set.of()), List.of(new Panel(1, seats, Set.of())));
+        List<Set<Seat>> serving = Sets.powerSet(seats).stream()
+                .filter(some -> quorum.isMet(gateways, Maps.asMap(seats, one -> some.contains(one) ? Quorum.Word.AGREES : Quorum.Word.SILENT)))
+                .toList();
+
+        assertThat(serving).containsAll(Sets.combinations(seats, size - mayBeDown));
+        assertThat(serving.stream().flatMapToInt(one -> serving.stream().mapToInt(other -> Sets.intersection(one, other).size())).min())
+                .hasValue(mayForget + 1)
+                .hasValue(size - 2 * mayBeDown);
     }
 
     @Test
