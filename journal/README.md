@@ -84,6 +84,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Attached catalogs](attached-catalogs.md) | How a folder stands in for a metastore, and where credentials are kept |
 | [Iceberg's pointers](iceberg-pointers.md) | Why the catalog decides a commit to a folder, which only shows it |
 | [Others' Parquet](others-parquet.md) | Which indexes and statistics of a file are believed |
+| [Replaced files](replaced-files.md) | How a file on a mount is told from one of its size and time, and why a mount must report changes |
 | [Honest limits of tables](honest-limits-of-tables.md) | Which known weaknesses of tables, files and backups have a fix, and why the rest have none |
 | [Loading files](loading-files.md) | One commit for any number of CSV or Parquet files |
 | [The meaning of values](meaning-of-values.md) | One place that decides whether a loaded value keeps it |

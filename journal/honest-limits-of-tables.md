@@ -9,7 +9,7 @@ The outside check of 45dc9e81 listed these from our own documents. A *limit* her
 | A stored `t$versions` hides the listing | [The upgrade renames it](bugs/stored-table-stands-in-for-a-listing.md) | |
 | A merge fails a table's only writer | [Its record waits for statements that are being analysed](bugs/merge-failed-a-stalled-writer.md) | A gateway that the leader cannot call for 90 s, but that still commits. Nothing tells it from a dead one, and waiting for that would keep merged files for ever. The statement changes nothing, and says so |
 | A read by time beside a rename | [The table is found by its id](bugs/read-by-time-missed-a-commit-before-a-rename.md) | A name means the table that has it now, also with `AS OF`. That is one answer for each table |
-| An attached file is replaced under a `LIMIT`, or within a second | [Its time is compared before any rows pass](bugs/limit-missed-a-replaced-file.md). [On S3 each read is held to the listed ETag](bugs/file-replaced-within-its-second-was-read.md), and without one a listing waits until a write would give a young file another time | Without an ETag: a program that gives a file of the same length its predecessor's time, or a store whose clock is over ten seconds behind ours. Inodes and times of change differ between the mounts of one share, so two nodes cannot compare them |
+| An attached file is replaced under a `LIMIT`, or within a second | [Its time is compared before any rows pass](bugs/limit-missed-a-replaced-file.md). [On S3 each read is held to the listed ETag](bugs/file-replaced-within-its-second-was-read.md), and without one a listing waits until a write would give a young file another time | Without an ETag: a program that gives a file of the same length its predecessor's time, or a store whose clock is over ten seconds behind ours. Inodes and times of change differ between the mounts of one share, so two nodes cannot compare them. [That was too hasty, and both are mended](replaced-files.md) |
 
 ## Limits
 

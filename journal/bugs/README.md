@@ -640,6 +640,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Parquet files that were joined loaded as the first one alone](joined-parquet-files-loaded-as-the-first.md) |  | fixed |
 | WRONG | [A scan under a `LIMIT` did not notice that its attached file had been replaced](limit-missed-a-replaced-file.md) |  | fixed |
 | WRONG | [An attached file that was replaced within its second was read in silence](file-replaced-within-its-second-was-read.md) |  | fixed |
+| WRONG | [An attached file on a mount was read in silence after one of its size and time had replaced it](file-of-one-size-and-time-passed-for-another.md) |  | fixed |
 | PROMISE | [A server that lists other ETags than it serves could not be read](server-with-two-tags-was-unreadable.md) |  | fixed |
 | WRONG | [The allowance for a server with two ETags passed the bytes of another file](guard-for-two-tags-passed-other-contents.md) |  | fixed |
 | WRONG | [`t_cdf(1, 1e16)` was 0.5](t-distribution-lost-its-digits.md) |  | fixed |

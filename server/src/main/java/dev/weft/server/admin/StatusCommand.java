@@ -131,16 +131,18 @@ public final class StatusCommand implements Callable<Integer> {
                 ? "one gateway that is resumed from a snapshot"
                 : (witnesses == 1 ? "two" : "three") + " gateways that are resumed from snapshots";
         return switch (witnesses) {
-                    case 0, 1 ->
-                        "Note: fewer than three workers witness the catalog, so most gateways on old disks, or %s, can lose changes unnoticed."
-                                .formatted(resumed);
-                    case 2 ->
-                        "Note: fewer than three workers witness the catalog, so %s can lose changes unnoticed. After most gateways have stopped, a start waits for both witnesses, or for an empty worker at a dead one's address."
-                                .formatted(resumed);
-                    case 3, 5 ->
-                        "Note: an odd number of workers witness the catalog, so one that is put back or resumed together with gateways can lose changes unnoticed.";
-                    default -> "%d workers witness the catalog. Of those, one may be put back or resumed together with gateways, but two can lose changes unnoticed.".formatted(witnesses);
-                };
+            case 0, 1 ->
+                "Note: fewer than three workers witness the catalog, so most gateways on old disks, or %s, can lose changes unnoticed."
+                        .formatted(resumed);
+            case 2 ->
+                "Note: fewer than three workers witness the catalog, so %s can lose changes unnoticed. After most gateways have stopped, a start waits for both witnesses, or for an empty worker at a dead one's address."
+                        .formatted(resumed);
+            case 3, 5 ->
+                "Note: an odd number of workers witness the catalog, so one that is put back or resumed together with gateways can lose changes unnoticed.";
+            default ->
+                "%d workers witness the catalog. Of those, one may be put back or resumed together with gateways, but two can lose changes unnoticed."
+                        .formatted(witnesses);
+        };
     }
 
     /** @param racks the rack of each machine that stores files */

@@ -11,10 +11,8 @@ final class StatusCommandTest {
         assertThat(StatusCommand.witnessNote(3, 4)).contains("4 workers", "but two can lose");
         assertThat(StatusCommand.witnessNote(3, 6)).contains("6 workers", "but two can lose");
         assertThat(StatusCommand.witnessNote(3, 3)).contains("together with gateways");
-        assertThat(StatusCommand.witnessNote(1, 0))
-                .contains("on old disks", "one gateway that is resumed");
-        assertThat(StatusCommand.witnessNote(5, 1))
-                .contains("on old disks", "two gateways that are resumed");
+        assertThat(StatusCommand.witnessNote(1, 0)).contains("on old disks", "one gateway that is resumed");
+        assertThat(StatusCommand.witnessNote(5, 1)).contains("on old disks", "two gateways that are resumed");
         assertThat(StatusCommand.witnessNote(5, 2)).contains("three gateways that are resumed");
         assertThat(StatusCommand.witnessNote(3, 2))
                 .contains("one gateway that is resumed", "waits for both witnesses")

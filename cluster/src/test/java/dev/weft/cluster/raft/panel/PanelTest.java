@@ -105,11 +105,16 @@ final class PanelTest {
                 .toList());
         Quorum quorum = new Quorum(new Voters(gateways, Set.of()), List.of(new Panel(1, seats, Set.of())));
         List<Set<Seat>> serving = Sets.powerSet(seats).stream()
-                .filter(some -> quorum.isMet(gateways, Maps.asMap(seats, one -> some.contains(one) ? Quorum.Word.AGREES : Quorum.Word.SILENT)))
+                .filter(some -> quorum.isMet(
+                        gateways,
+                        Maps.asMap(seats, one -> some.contains(one) ? Quorum.Word.AGREES : Quorum.Word.SILENT)))
                 .toList();
 
         assertThat(serving).containsAll(Sets.combinations(seats, size - mayBeDown));
-        assertThat(serving.stream().flatMapToInt(one -> serving.stream().mapToInt(other -> Sets.intersection(one, other).size())).min())
+        assertThat(serving.stream()
+                        .flatMapToInt(one -> serving.stream()
+                                .mapToInt(other -> Sets.intersection(one, other).size()))
+                        .min())
                 .hasValue(mayForget + 1)
                 .hasValue(size - 2 * mayBeDown);
     }

@@ -8,9 +8,11 @@ import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -177,6 +179,23 @@ final class AttachedSourcesTest {
         sql.execute(
                 "CREATE CATALOG %s USING %s WITH (location = 's3://lake/%s', \"s3.region\" = 'us-east-1', \"s3.max-error-retries\" = 2%s)"
                         .formatted(name, kind, folder, S3Server.keys(endpoint)));
+    }
+
+    @Test
+    void aJobNoticesAFileOnAMountThatIsReplacedByOneOfItsSizeAndTime() throws IOException {
+        Path mount = Files.createDirectories(dir.resolve("mount"));
+        sql.execute("CREATE CATALOG mount USING parquet WITH (location = '%s')".formatted(mount));
+        sql.execute("CREATE TABLE mount.main.t AS " + ROWS.formatted(1, 400));
+        create("mounted", "mount.main.t");
+        sql.run(TRAIN.formatted("mounted"));
+        String batch = "SELECT * FROM TABLE(training_batch('mounted', 1))";
+        assertThat(sql.rows(batch)).hasSize(32);
+
+        Path file = Path.of(URI.create((String) sql.value("SELECT DISTINCT \"$path\" FROM mount.main.t")));
+        FileTime written = Files.getLastModifiedTime(file);
+        Files.setLastModifiedTime(Files.write(file, Files.readAllBytes(file)), written);
+        assertThatThrownBy(() -> sql.run(batch)).hasMessageContaining("has been changed");
+        assertThat(sql.longValue("SELECT sum(id) FROM mount.main.t")).isEqualTo(400 * 401 / 2);
     }
 
     private static void create(String model, String table) {

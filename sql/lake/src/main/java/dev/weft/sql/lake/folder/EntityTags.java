@@ -22,7 +22,8 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
  * Holds the reads of a file on S3 to the ETag that it was listed with, which Trino's file system does not hand on. Each answer's own tag
- * is compared, since some servers ignore a request's {@code If-Match}. The SDK finds this class by a resource.
+ * is compared, since some servers ignore a request's {@code If-Match}. The SDK finds this class by a resource. On a mount, {@link ChangeTags}
+ * stand in for ETags, and are compared whenever the file is opened.
  */
 public final class EntityTags implements ExecutionInterceptor {
     private static final String PREFIX = "etag:";
@@ -34,7 +35,7 @@ public final class EntityTags implements ExecutionInterceptor {
 
     private record Answers(SdkHttpMethod method, String key, Set<String> tags) {}
 
-    /** A listed file's tag. It has none on a file system, nor on some servers. */
+    /** A listed file's tag. It has none on some servers. */
     public static Optional<String> of(FileEntry file) {
         return file.tags().stream()
                 .filter(tag -> tag.startsWith(PREFIX))
@@ -48,15 +49,6 @@ public final class EntityTags implements ExecutionInterceptor {
                 .orElse(file);
     }
 
-    /** Whether a write could still leave a file's time as it is. */
-    public static boolean isYoung(FileEntry file) {
-        return isYoung(file.lastModified(), Instant.now());
-    }
-
-    private static boolean isYoung(Instant written, Instant at) {
-        return written.isAfter(at.minus(YOUTH));
-    }
-
     /** Does work that reads a file on this thread, and fails if any of those bytes had another tag, whatever else came of them. */
     public static <T, X extends Throwable> T reading(
             LakeFolder lake, Location file, Optional<String> tag, ScopedValue.CallableOp<T, X> work) throws X {
@@ -64,8 +56,10 @@ public final class EntityTags implements ExecutionInterceptor {
         Instant began = Instant.now();
         Runnable check = () -> {
             if (tag.isPresent()
-                    && !answers.tags().stream().allMatch(tag.get()::equals)
-                    && !(isStillListed(lake, file, tag.get()) && isOldAndStillServed(lake, file, answers, began))) {
+                    && !answers.tags().stream().allMatch(served -> ChangeTags.match(tag.get(), served))
+                    && (lake.isLocal()
+                            || !isStillListed(lake, file, tag.get())
+                            || !isOldAndStillServed(lake, file, answers, began))) {
                 throw changed(file);
             }
         };
@@ -80,6 +74,13 @@ public final class EntityTags implements ExecutionInterceptor {
         return result;
     }
 
+    /** Notes the tag of a file on a mount, if this thread is {@link #reading} it. */
+    static void opened(Location file, LakeFolder.Work<String> tag) throws IOException {
+        if (READ.isBound() && READ.get().key().equals(file.path())) {
+            READ.get().tags().add(tag.run());
+        }
+    }
+
     /**
      * Some servers list a file with one tag and serve it with another. There only its time shows a replacement between two reads, so it
      * must be old when each begins. A tag that is no longer served is that of a replacement which was taken back, or of a stale copy.
@@ -88,7 +89,7 @@ public final class EntityTags implements ExecutionInterceptor {
         var current = new Answers(SdkHttpMethod.HEAD, file.path(), new HashSet<>());
         Instant written = lake.reach(() -> ScopedValue.where(READ, current)
                 .call(() -> lake.files().newInputFile(file).lastModified()));
-        return current.tags().equals(read.tags()) && !isYoung(written, began);
+        return current.tags().equals(read.tags()) && !written.isAfter(began.minus(YOUTH));
     }
 
     private static boolean isStillListed(LakeFolder lake, Location file, String tag) {

@@ -52,6 +52,7 @@ import java.util.stream.Collectors;
 final class SharedFileSystem implements TrinoFileSystem {
     private final Path root;
     private final Path realRoot;
+    private final ChangeTags tags;
 
     /** Some work in an open folder. */
     private interface Visit<T> {
@@ -62,6 +63,7 @@ final class SharedFileSystem implements TrinoFileSystem {
     SharedFileSystem(Path root) throws IOException {
         this.root = root;
         realRoot = root.toRealPath();
+        tags = ChangeTags.on(realRoot);
     }
 
     @Override
@@ -118,7 +120,7 @@ final class SharedFileSystem implements TrinoFileSystem {
     public FileIterator listFiles(Location location) throws IOException {
         List<FileEntry> files = new ArrayList<>();
         ifPresent(path(location), folder -> {
-            folder.list(location, false, files);
+            folder.list(location, false, tags, files);
             return true;
         });
         files.sort(Comparator.comparing(file -> file.location().path()));
@@ -269,20 +271,23 @@ final class SharedFileSystem implements TrinoFileSystem {
             return names;
         }
 
-        void list(Location location, boolean hidden, List<FileEntry> files) throws IOException {
+        void list(Location location, boolean hidden, ChangeTags tags, List<FileEntry> files) throws IOException {
             for (Path name : names()) {
                 boolean isHidden = hidden || LakeFolder.isHidden(name.toString());
                 Location place = location.appendPath(name.toString());
                 Optional<BasicFileAttributes> found = isHidden ? find(name) : findPlain(name);
                 if (found.filter(BasicFileAttributes::isDirectory).isPresent()) {
                     try (OpenFolder below = subfolder(name)) {
-                        below.list(place, isHidden, files);
+                        below.list(place, isHidden, tags, files);
                     } catch (NoSuchFileException _) {
                         // It was deleted during the listing.
                     }
-                } else {
-                    found.ifPresent(file -> files.add(new FileEntry(
-                            place, file.size(), file.lastModifiedTime().toInstant(), Optional.empty())));
+                } else if (found.isPresent()) {
+                    BasicFileAttributes file = found.get();
+                    files.add(EntityTags.with(
+                            Optional.of(tags.of(path.resolve(name), file)),
+                            new FileEntry(
+                                    place, file.size(), file.lastModifiedTime().toInstant(), Optional.empty())));
                 }
             }
         }
@@ -376,8 +381,19 @@ final class SharedFileSystem implements TrinoFileSystem {
 
         private ChannelInput openChannel() throws IOException {
             return ifPresent(path.getParent(), folder -> {
-                        folder.findPlain(path.getFileName());
-                        return new ChannelInput(location, folder.open(path.getFileName(), READ));
+                        Path name = path.getFileName();
+                        BasicFileAttributes found = folder.findPlain(name).orElseThrow(this::missing);
+                        FileChannel channel = folder.open(name, READ);
+                        try {
+                            // A client of NFS asks its server about a file when it opens it, so the tag is taken
+                            // afterwards.
+                            EntityTags.opened(
+                                    location, () -> tags.of(folder.path().resolve(name), found));
+                        } catch (IOException e) {
+                            channel.close();
+                            throw e;
+                        }
+                        return new ChannelInput(location, channel);
                     })
                     .orElseThrow(this::missing);
         }

@@ -61,7 +61,6 @@ final class FileColumns {
                         UTF_8);
         Columns columns = KNOWN.getIfPresent(key);
         if (columns == null) {
-            boolean isSettled = !UnreplacedReads.mayChangeUnseen(file);
             try {
                 columns = SHARED.intern(Footers.with(folder, file, FileColumns::of));
             } catch (TrinoException e) {
@@ -71,9 +70,7 @@ final class FileColumns {
                 }
                 throw e;
             }
-            if (isSettled) {
-                KNOWN.put(key, columns);
-            }
+            KNOWN.put(key, columns);
         }
         return columns;
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
+import dev.weft.sql.lake.folder.ChangeTags;
 import dev.weft.sql.lake.folder.EntityTags;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files and the columns that a folder of Parquet had at one moment. Another program can replace a file under its name, so a scan
- * counts only if all that it has read still has its size, its time and its ETag afterwards.
+ * counts only if all that it has read still has its size, its time and its tag afterwards.
  */
 record PinnedFolder(List<PinnedFile> files, List<Column> columns, long rows) implements AttachedPins.Pin {
     private static final int FOOTERS_MAX = 8;
@@ -43,7 +44,10 @@ record PinnedFolder(List<PinnedFile> files, List<Column> columns, long rows) imp
             return entry != null
                     && entry.length() == length
                     && entry.lastModified().toEpochMilli() == modifiedMillis
-                    && (tag.isEmpty() || tag.equals(EntityTags.of(entry)));
+                    && (tag.isEmpty()
+                            || EntityTags.of(entry)
+                                    .filter(now -> ChangeTags.match(tag.get(), now))
+                                    .isPresent());
         }
     }
 

@@ -1,7 +1,13 @@
 package dev.weft.sql.lake.parquet;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.weft.sql.lake.folder.ChangeTags;
 import dev.weft.sql.lake.folder.EntityTags;
 import dev.weft.sql.lake.folder.LakeFolder;
 import dev.weft.sql.spi.Overlay;
@@ -36,23 +42,38 @@ final class UnreplacedReads {
     /** A file system that keeps fractions of a second takes them from a clock which ticks at least this often. */
     private static final Duration FINE_TICK = Duration.ofMillis(20);
 
-    /** The property of a split that takes its file's ETag to the node that reads it. */
+    /** The property of a split that takes its file's tag to the node that reads it. */
     private static final String TAG = "weft.etag";
+
+    /** The listings that this node has waited for. */
+    private static final Cache<HashCode, Boolean> SETTLED =
+            CacheBuilder.newBuilder().maximumSize(10_000).build();
 
     private UnreplacedReads() {}
 
-    /** Waits until a write would give another time to each file that was just listed. One that has an ETag needs no time. */
+    /**
+     * Waits until a write would give another time to each file that was just listed. One that has an ETag needs no time. The store's clock
+     * may be far from ours, so no file counts as old until this node has waited for it.
+     */
     static void settle(LakeFolder folder, Collection<FileEntry> files) {
-        files.stream()
-                .filter(UnreplacedReads::mayChangeUnseen)
-                .map(file -> folder.isLocal() && !isWholeSecond(file.lastModified()) ? FINE_TICK : COARSE_TICK)
-                .max(Comparator.naturalOrder())
-                .ifPresent(Uninterruptibles::sleepUninterruptibly);
+        Hasher listing = Hashing.murmur3_128().newHasher().putUnencodedChars(folder.server());
+        files.forEach(file -> listing.putUnencodedChars(file.toString()));
+        HashCode key = listing.hash();
+        if (SETTLED.getIfPresent(key) == null) {
+            files.stream()
+                    .map(UnreplacedReads::tickOf)
+                    .max(Comparator.naturalOrder())
+                    .ifPresent(Uninterruptibles::sleepUninterruptibly);
+            SETTLED.put(key, true);
+        }
     }
 
-    /** Whether a file is so young that it could be replaced and keep its time, and has no ETag to show that. */
-    static boolean mayChangeUnseen(FileEntry file) {
-        return EntityTags.of(file).isEmpty() && EntityTags.isYoung(file);
+    private static Duration tickOf(FileEntry file) {
+        return EntityTags.of(file)
+                .map(tag -> ChangeTags.timeOf(tag)
+                        .map(changed -> isWholeSecond(changed) ? COARSE_TICK : FINE_TICK)
+                        .orElse(Duration.ZERO))
+                .orElse(COARSE_TICK);
     }
 
     static ConnectorSplitSource tagged(Listings.OfTransaction listings, ConnectorSplitSource splits) {
@@ -121,7 +142,19 @@ final class UnreplacedReads {
         return time.equals(time.truncatedTo(ChronoUnit.SECONDS));
     }
 
-    private static void requireUnchanged(LakeFolder folder, HiveSplit part) {
+    private static void requireUnchanged(LakeFolder folder, HiveSplit part) throws Throwable {
+        if (folder.isLocal()) {
+            reading(
+                    folder,
+                    part,
+                    () -> folder.reach(() -> {
+                        folder.files()
+                                .newInputFile(Location.of(part.getPath()))
+                                .newInput()
+                                .close();
+                        return part;
+                    }));
+        }
         Instant modified = folder.reach(
                 () -> folder.files().newInputFile(Location.of(part.getPath())).lastModified());
         long slackMillis = isWholeSecond(modified) ? ROUNDING.toMillis() : 0;
