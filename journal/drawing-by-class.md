@@ -159,11 +159,78 @@ The winners of a search over batches, and of the default search, gave 0.97 and 1
 **Large batches overfit sooner than with `'equal'`.** Batches of 4,096 have 22 rare rows, and keep Muon. After 2, 6 and 12 epochs they gave 1.01, 0.71 and 0.35, where `'equal'` gave 1.04, 0.98 and 0.67. The loss on new rows ended at 0.099 against 0.046, and plain Adam's at 0.081.
 The thinning lasts a batch or two there, so we suppose that the start at the shares lets the network memorise sooner. With a `holdout` and `patience = 3`, the published version gave 1.01.
 
+## The rate falls when the rare rows are used up
+
+That finding was real. These are of three seeds in Weft, on two nodes of a busy Emerald Rapids: 200,000 rows with 1,188 positives, six numbers and a category, in batches of 4,096.
+Each cell has predicted over actual positives and the expected loss, on 20,000 new rows. An epoch is 49 steps.
+
+| Option | 50 steps | 100 | 200 | 300 | 600 |
+|---|---|---|---|---|---|
+| `'equal'` | 0.17, 0.0384 | 0.98, 0.0314 | 0.94, 0.0310 | 0.85, 0.0349 | 0.31, 0.0728 |
+| By class, as it was | 0.95, 0.0303 | 0.93, 0.0320 | 0.65, 0.0440 | 0.32, 0.0683 | 0.20, 0.1292 |
+| `decay_iterations = 20` | 1.01, 0.0304 | 0.95, 0.0308 | 0.87, 0.0353 | 0.75, 0.0410 | 0.37, 0.0616 |
+| **`decay_iterations = 4`** | 1.05, 0.0312 | 1.00, 0.0303 | 0.94, 0.0310 | 0.91, 0.0325 | 0.80, 0.0386 |
+
+So the best loss was never worse, and the curve was only run through two to four times as fast. Both overfit in the end. A NumPy copy with fewer bins took the causes apart, for two seeds:
+
+| Biases, order and recipe | Best loss | After 600 steps |
+|---|---|---|
+| At 0, uniform | 0.0311 | 0.94, 0.0331 |
+| At 0, thinned | 0.0311 | 0.93, 0.0332 |
+| The shares, uniform | 0.0309 | 0.60, 0.0497 |
+| The shares, thinned | 0.0309 | 0.69, 0.0454 |
+| And Muon's step scaled by its momentum's size | 0.0309 | 0.76, 0.0411 |
+| And Adam in its place | 0.0309 | 0.87, 0.0343 |
+| And a rate of 0.001 | 0.0309 | 0.94, 0.0321 |
+| And a decay of 10 | 0.0309 | 0.96, 0.0315 |
+
+It is the shares, and not the thinning. Biases at 0 act as a low rate, presumably because their first huge gradients stay in Adam's second moment. A lower rate throughout would also slow a large table, whose rare rows do not repeat.
+So the default decay is now the number of thinned batches, from 4 to the usual 1,000. It is no less than 1,000 times the square of the rare share over a fifth, so a label with a fifth, such as Adult's, keeps its bits. That curve is judgement: we measured only its rare end.
+
+Batches of 256 had been no worse than `'equal'`, thanks to their lower rate. Their decay is later by the square of that, which is about 200 here. For two seeds, after 400, 1,600 and 4,700 steps:
+
+| Option | Predicted over actual | Loss |
+|---|---|---|
+| `'equal'` | 1.06, 0.86, 0.21 | 0.0313, 0.0337, 0.1063 |
+| By class, as it was | 0.97, 0.89, 0.27 | 0.0304, 0.0336, 0.0788 |
+| With a decay of 200 | 0.98, 0.91, 0.46 | 0.0303, 0.0325, 0.0597 |
+
+## No cure in Muon itself
+
+We wanted to delete the switch to Adam. The last layer and the biases were under Adam already. These are means of six seeds in NumPy, for 0.12% in uniform batches of 256, with biases at 0.
+
+| Inner layer | Predicted over actual after 400, 800 and 1,600 steps | Last loss |
+|---|---|--:|
+| Muon | 0.70, 0.86, 0.76 | 0.0090 |
+| Adam | 0.92, 1.03, 0.91 | 0.0086 |
+| Muon, scaled by its momentum's length over that length's running mean | 0.89, 0.93, 0.82 | 0.0089 |
+| Muon, with the direction of the mean activation left to Adam | 0.72, 0.94, 0.81 | 0.0091 |
+| A momentum of 0.98 | 0.88, 1.01, 0.94 | 0.0091 |
+| Of 0.99 | 0.83, 0.95, 0.90 | 0.0091 |
+| Of 0.995 | 0.81, 0.80, 0.83 | 0.0093 |
+| Of 0.98, and scaled | 0.95, 1.04, 0.99 | 0.0089 |
+
+A longer momentum holds more rare rows and costs no time, so we built it ("Lengthen Muon's momentum where it would lack a class"), and took it out again. In Weft it did little. These are means of three seeds.
+The second label has two common classes beside the rare one, so nothing is thinned.
+
+| Label | Option | After 100, 400, 800 and 1,600 steps | Loss after 800 |
+|---|---|---|--:|
+| Two classes, `'equal'` | Muon | not measured, 0.69, 0.70, 0.53 | 0.0088 |
+| | A momentum of 0.98 | not measured, 0.78, 0.76, 0.55 | 0.0088 |
+| | Adam at 0.003 | not measured, 0.84, 0.82, 0.72 | 0.0091 |
+| Three classes | The defaults | 0.35, 0.70, 0.81 | 0.2266 |
+| | A momentum of 0.98 | 0.00, 0.71, 0.84 | 0.2279 |
+| | `'auto'`, which is Adam from the shares | 1.04, 0.88, 0.90 | 0.2310 |
+
+Even Adam is too low from biases at 0, so Muon is only one of the causes. The long momentum also carries the first overshoot further. Scaling needs a sum over a matrix's nodes before each update, and was not built.
+Adam from the shares is right, but as a default it would take Muon from every label with a long tail, and on [poker hands](recipe.md#every-other-trial-in-pytorch), which have one, that is a loss of 0.8 in place of 0.03. So [the bug is open](bugs/rare-class-is-too-low-where-none-is-thinned.md).
+What we would try next is to draw a rare class more often even where no class has a majority, and to go on doing so at a falling rate.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
 - The recipe is chosen at `CREATE MODEL`. A label that grows rarer later, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
-- In NumPy, equal chances with Muon predicted 0.4 to 0.7 of a label of 0.1% after 1,600 batches. Models that are not drawn by class keep that recipe.
+- The switch to Adam also hits a table so large that its batches are thinned for ever, where Muon would be sound.
 - No network of `desk`'s size was tried, and no label with many classes.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.

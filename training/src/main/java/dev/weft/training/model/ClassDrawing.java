@@ -33,6 +33,11 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
     /** The rate falls no further below this many, since the thinned batches must still be learned from. */
     private static final double RARE_ROWS_MIN = 0.5;
 
+    /** As the other classes' share nears this, biases at 0 no longer hold training back, and the usual decay serves. */
+    private static final double SHARE_NOT_RARE = 0.2;
+
+    private static final int DECAY_MIN = 4;
+
     private static final double CHANCE_MIN = 1e-12;
 
     static Optional<ClassDrawing> from(OptionValues values) {
@@ -99,7 +104,24 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
             double rate = options.learningRate() * Math.sqrt(Math.max(rare, RARE_ROWS_MIN) / RARE_ROWS_ENOUGH);
             changes.put("learning_rate", Math.round(rate * 1e4) / 1e4);
         }
+        if (rows.getCount() > 1 && !given.containsKey("learning_rate") && !given.containsKey("decay_iterations")) {
+            changes.put("decay_iterations", decayFor(options, classes, rare));
+        }
         return changes;
+    }
+
+    /**
+     * The rate starts to fall once the rare rows are used up, since a network that starts at the shares goes on to learn them by heart.
+     * A rate that is lower already falls later, so that all end on one curve.
+     */
+    private static long decayFor(ModelOptions options, PredictionTarget.Classes classes, double rareInABatch) {
+        int usual = options.optimization().orElseThrow().schedule().decayIterations();
+        double share = rareInABatch / options.batchSize();
+        double rareRows = share * classes.fitted().stream().mapToLong(ClassSize::rows).sum();
+        double thinned = ClassChances.PASSES_MAX * rareRows / (options.batchSize() / 2.0);
+        double byShare = usual * (share / SHARE_NOT_RARE) * (share / SHARE_NOT_RARE);
+        double later = RARE_ROWS_ENOUGH / Math.clamp(rareInABatch, RARE_ROWS_MIN, RARE_ROWS_ENOUGH);
+        return Math.min(usual, Math.round(later * Math.max(DECAY_MIN, Math.max(thinned, byShare))));
     }
 
     static boolean starvesMuon(ModelOptions options, PredictionTarget.Classes classes) {

@@ -11,6 +11,7 @@ import dev.weft.tensor.Span;
 import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.model.Model;
 import dev.weft.training.reshaping.Carryover.Term;
+import dev.weft.training.source.DrawnRows;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,6 +56,11 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
         return earlier == Carryover.NEW
                 ? Optional.empty()
                 : Optional.of(new Slot(keyed.family(), List.of(earlier + 1)));
+    }
+
+    @Override
+    public DrawnRows carried(DrawnRows drawn) {
+        return carryover.classes().map(drawn::moved).orElse(drawn);
     }
 
     @Override

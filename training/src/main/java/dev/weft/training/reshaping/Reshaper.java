@@ -98,7 +98,8 @@ record Reshaper(ClusterNode cluster, Store store) {
         return new Made(
                 content,
                 original.changedBy(addedFingerprint, addedOfWeights, content.bytes() - old.bytes())
-                        .withFiles(original.manifest(), copies));
+                        .withFiles(original.manifest(), copies)
+.having(original.drawn().map(reshaping::carried)));
     }
 
     private long fingerprintOf(Version version, Map<Slot, Rect> matrices, int side) {

@@ -8,6 +8,7 @@ import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.SplitMix;
 import dev.weft.training.model.Model;
+import dev.weft.training.source.DrawnRows;
 import java.lang.foreign.Arena;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -38,6 +39,11 @@ sealed interface Reshaping permits WiderNetwork, RefittedNetwork {
     /** What a slot of a keyed table was called in the old state, unless it is new. */
     default Optional<Slot> formerly(Slot keyed) {
         return Optional.of(keyed);
+    }
+
+    /** The old state's counts, by the new state's classes. */
+    default DrawnRows carried(DrawnRows drawn) {
+        return drawn;
     }
 
     default SequencedMap<Slot, Rect> shapesOf(Model model) {

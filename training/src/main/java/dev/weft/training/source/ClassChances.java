@@ -15,6 +15,9 @@ public record ClassChances(boolean automatic, SortedMap<String, Double> given) {
     public static final ClassChances EQUAL = new ClassChances(false, new TreeMap<>());
     public static final ClassChances AUTO = new ClassChances(true, new TreeMap<>());
 
+    /** A network that sees its rare rows more often than this learns them by heart. */
+    public static final int PASSES_MAX = 2;
+
     /** A class with less would be thinned by under a half, which saves at most a ninth of the steps. */
     private static final double MOST = 2.0 / 3;
 

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * @param origin present if no iteration made it, because it was restored, cloned, reshaped or taken from a trial
  * @param endsJob whether a job ended with it. A restore, a clone and an import each count as a job
  * @param unchecked the versions up to this one whose checks its job had no time for, and on which early stopping depends
- * @param drawn present if it was trained with unequal chances for its classes
+ * @param drawn present if it was ever trained with unequal chances for its classes
  */
 public record Version(
         long number,

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -16,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of 200,000 parcels, 1% of one kind and 5% of the other are lost. The 6,000 lost ones fill half of 94 batches twice over. */
 final class DrawingByClassTest {
+    private static final String NOISE = "sin(n) AS a, sin(1.7e0 * n) AS b, sin(2.9e0 * n) AS c, sin(4.3e0 * n) AS d";
+    private static final String PER_MILLE = "abs(from_big_endian_64(xxhash64(to_big_endian_64(n))) % 1000)";
+
     private static Sql sql;
 
     @BeforeAll
@@ -78,6 +84,64 @@ final class DrawingByClassTest {
         assertThat(sql.doubleValue("""
                         SELECT sum(probabilities[2]) * 100 / 378
                         FROM TABLE(predict('thinned', TABLE(SELECT %s FROM TABLE(sequence(200000, 201999)) t(n)), 400))""".formatted(inputs))).isCloseTo(1, within(0.1));
+    }
+
+    /** Of 40,000 rows, about 200 are frauds, and the inputs say nothing of which. At the usual decay, the model learned them by heart. */
+    @Test
+    void manyEpochsCostNoMoreThanWithEqualChances() {
+        assertThat(lossOfNewRows("")).isLessThan(1.02 * lossOfNewRows(", class_chances = 'equal'"));
+    }
+
+    private static double lossOfNewRows(String options) {
+        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'fraud', batch_size = 4096%s) AS SELECT %s, %s < 5 AS fraud FROM TABLE(sequence(0, 39999)) t(n)"
+                .formatted(options, NOISE, PER_MILLE));
+        sql.run("TRAIN MODEL thinned FOR 150 ITERATIONS");
+        return sql.doubleValue("SELECT -avg(0.995 * ln(probabilities[1]) + 0.005 * ln(probabilities[2])) FROM TABLE(predict('thinned', TABLE(SELECT %s FROM TABLE(sequence(40000, 43999)) t(n)), 150))".formatted(NOISE));
+    }
+
+    /** Neither of the common classes is thinned, and one batch in four has a fraud. */
+    @Test
+    @KnownBug(value = "rare-class-is-too-low-where-none-is-thinned", failsWith = "predicted over actual")
+    void aRareClassBesideTwoCommonOnesIsPredictedAtItsRate() {
+        String rows = "SELECT %s, IF(n %% 1000 = 0, 'fraud', IF(sin(n) + sin(7.7e0 * n) > 0, 'air', 'boat')) AS kind FROM TABLE(sequence(%d, %d)) t(n)";
+        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'kind') AS " + rows.formatted(NOISE, 0, 49_999));
+        sql.run("TRAIN MODEL thinned FOR 200 ITERATIONS");
+        assertThat(sql.doubleValue("SELECT avg(probabilities[3]) * 1000 FROM TABLE(predict('thinned', TABLE(%s), 200))".formatted(rows.formatted(NOISE, 50_000, 51_999))))
+                .as("predicted over actual")
+                .isCloseTo(1, within(0.2));
+    }
+
+    @Test
+    void rareRowsThatCameTwiceAreNotThinnedForAgainAfterEqualChances() {
+        create("");
+        fingerprintAt(95);
+        sql.run("ALTER MODEL thinned SET (class_chances = 'equal')");
+        fingerprintAt(96);
+        sql.run("ALTER MODEL thinned SET (class_chances = 'auto')");
+        fingerprintAt(97);
+        assertThat(lostIn(97)).isBetween(7L, 8L);
+    }
+
+    /** The promoted model's commonest class was its first, and becomes the second. Of its 94 thinned batches, 34 are left. */
+    @Test
+    void theCountsFollowAClassThatAPromotionMoves() {
+        String create = "CREATE OR REPLACE MODEL %s WITH (label = 'kind', id = 'id', hidden = ARRAY[8]) AS SELECT id, fragile, IF(lost, '%s', 'fine') AS kind FROM parcels";
+        sql.run(create.formatted("thinned", "astray"));
+        fingerprintAt(1);
+        sql.run(create.formatted("rival", "lost"));
+        sql.run("TRAIN MODEL rival TO VERSION 60");
+        String seen = (String) sql.value(IntStream.rangeClosed(1, 8)
+                .mapToObj("SELECT id FROM TABLE(training_batch('rival', %d))"::formatted)
+                .collect(Collectors.joining(" UNION ALL ", "SELECT array_join(array_agg(id), ',') FROM (", ")")));
+        sql.run("ALTER MODEL thinned PROMOTE rival");
+        sql.run("DROP MODEL rival");
+        assertThat(sql.longValue("SELECT max(version) FROM thinned.versions")).isEqualTo(2);
+        fingerprintAt(40);
+        assertThat(lostIn(35)).isEqualTo(128);
+        assertThat(lostIn(37)).isBetween(7L, 8L);
+        assertThat(sql.longValue("""
+                        SELECT count(*) FROM TABLE(training_batch('thinned', 5)) JOIN parcels USING (id)
+                        WHERE NOT lost AND id IN (%s)""".formatted(seen))).as("common rows that came before").isZero();
     }
 
     /** A batch of 256 has 7.7 lost parcels. */

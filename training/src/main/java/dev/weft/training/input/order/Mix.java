@@ -1,6 +1,7 @@
 package dev.weft.training.input.order;
 
 import com.google.common.primitives.Longs;
+import dev.weft.training.source.ClassChances;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -17,9 +18,6 @@ public record Mix(long from, List<Long> drawn, Rota thinned, long thinnedUntil, 
 
     /** No run gets this far. */
     private static final long END = 1L << 60;
-
-    /** A network that sees its rare rows more often than this learns them by heart. See journal/drawing-by-class.md. */
-    private static final int PASSES_MAX = 2;
 
     /**
      * Thins until a stratum that gains by it has made its passes.
@@ -38,7 +36,7 @@ public record Mix(long from, List<Long> drawn, Rota thinned, long thinnedUntil, 
         var endless = new Mix(from, Longs.asList(drawn.orElse(uniformly)), Rota.inProportionTo(kept), END, natural);
         double meanChance = Arrays.stream(kept).sum() / Arrays.stream(sizes).sum();
         long until = endless.firstWhere((stratum, given) ->
-                examples[stratum] > 0 && chances[stratum] >= meanChance && given >= PASSES_MAX * examples[stratum]);
+                examples[stratum] > 0 && chances[stratum] >= meanChance && given >= ClassChances.PASSES_MAX * examples[stratum]);
         return new Mix(from, endless.drawn, endless.thinned, until, natural);
     }
 

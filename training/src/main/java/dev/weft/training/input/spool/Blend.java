@@ -13,7 +13,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * How a job draws the classes of a source with certain figures.
@@ -58,12 +57,7 @@ record Blend(Strata strata, long[] rows, long[] examples, Mix mix, Optional<Thin
         List<Double> logChances = Arrays.stream(chances)
                 .mapToObj(chance -> StrictMath.log(chance / meanChance))
                 .toList();
-        Optional<long[]> drawn = thinning.drawn()
-                .map(given -> LongStream.concat(
-                                LongStream.of(given.ofOthers()),
-                                strata.apart().stream()
-                                        .mapToLong(label -> given.ofClasses().getOrDefault(label, 0L)))
-                        .toArray());
+        Optional<long[]> drawn = thinning.drawn().map(given -> strata.sums(given.byClass(figures.examples())));
         return new Blend(
                 strata,
                 strata.sums(figures.rows()),

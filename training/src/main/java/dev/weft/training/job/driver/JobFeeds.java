@@ -46,12 +46,13 @@ final class JobFeeds implements AutoCloseable {
         return Optional.ofNullable(byStart.get(recipe.after())).flatMap(Feed::counts);
     }
 
-    /** What a version that the recipe has made was trained on, if its classes are drawn with unequal chances. */
+    /** What a version that the recipe has made was trained on, if its classes were ever drawn with unequal chances. */
     synchronized Optional<DrawnRows> drawnUpTo(TrainingRecipe recipe, long version) {
+        long batchSize = recipe.model().options().batchSize();
         return Optional.ofNullable(byStart.get(recipe.after()))
                 .filter(_ -> version > 0)
-                .flatMap(feed ->
-                        feed.drawnBefore(version * recipe.model().options().batchSize()));
+                .flatMap(feed -> feed.drawnBefore(version * batchSize))
+                .or(() -> recipe.drawn().map(before -> before.andUniformly((version - recipe.after()) * batchSize)));
     }
 
     synchronized SamplingTally tally() {

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,20 @@ final class ThinnedBatchesTest {
         int[] fed = cluster.read(from(ClassChances.AUTO, THINNED, Optional.of(drawn)), THINNED + 1, 10, 10);
         assertThat(IntStream.rangeClosed(1, 10).filter(iteration -> rareIn(fed, iteration) > 240))
                 .hasSize(8);
+    }
+
+    /** The rare classes 1 and 2 have come twice, though they were counted beside another majority, or with equal chances. */
+    @Test
+    void countsHoldWhicheverClassWasThinnedBefore() {
+        var ofAnotherMajority = new DrawnRows(new TreeMap<>(Map.of(1, 12_000L)), 2L * (ROWS - 6_000));
+        var partlyUniform = new DrawnRows(new TreeMap<>(Map.of(0, 12_000L)), 12_000).andUniformly(ROWS);
+        var besideFewOthers = new DrawnRows(new TreeMap<>(Map.of(1, 100L)), 30_000);
+        assertThat(Stream.of(ofAnotherMajority, partlyUniform, besideFewOthers)
+                        .map(drawn -> rareIn(cluster.read(from(ClassChances.AUTO, 9, Optional.of(drawn)), 10, 2, 2), 2)))
+                .satisfiesExactly(
+                        rare -> assertThat(rare).isCloseTo(50, within(1L)),
+                        rare -> assertThat(rare).isCloseTo(50, within(1L)),
+                        rare -> assertThat(rare).isCloseTo(250, within(1L)));
     }
 
     @Test
