@@ -84,7 +84,8 @@ public record ModelDefinition(
         }
         boolean suited = options.drawing().isEmpty() && ClassDrawing.suits(encoding);
         ModelDefinition drawn = suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this;
-        return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
+        ModelDefinition tuned = drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given));
+        return tuned.reshaped(ClassDrawing.momentumFor(tuned.options, classes, given))
                 .startingAtSharesOf(encoding);
     }
 
