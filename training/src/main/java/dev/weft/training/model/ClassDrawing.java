@@ -1,7 +1,6 @@
 package dev.weft.training.model;
 
 import dev.weft.language.network.ClassShares;
-import dev.weft.language.network.Optimization;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
@@ -38,10 +37,6 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
     private static final double SHARE_NOT_RARE = 0.2;
 
     private static final int DECAY_MIN = 4;
-    private static final int ROWS_IN_A_MOMENTUM = 16;
-
-    /** A longer momentum lags so much that the rare class is too low again. */
-    private static final double MOMENTUM_MAX = 0.98;
 
     private static final double CHANCE_MIN = 1e-12;
 
@@ -127,20 +122,6 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
         double byShare = usual * (share / SHARE_NOT_RARE) * (share / SHARE_NOT_RARE);
         double later = RARE_ROWS_ENOUGH / Math.clamp(rareInABatch, RARE_ROWS_MIN, RARE_ROWS_ENOUGH);
         return Math.min(usual, Math.round(later * Math.max(DECAY_MIN, Math.max(thinned, byShare))));
-    }
-
-    /**
-     * Lengthens Muon's momentum where it would often hold no row of some class, however the rows are drawn. Muon's steps have one
-     * size, so they follow the usual momentum, and not the mean one.
-     */
-    static Map<String, Object> momentumFor(
-            ModelOptions options, PredictionTarget.Classes classes, Map<String, Object> given) {
-        if (given.containsKey("muon_momentum") || !starvesMuon(options, classes)) {
-            return Map.of();
-        }
-        double kept = 1 - rowsInABatch(options, classes).getMin() / ROWS_IN_A_MOMENTUM;
-        return Map.of(
-                "muon_momentum", Math.round(100 * Math.clamp(kept, Optimization.MOMENTUM_USUAL, MOMENTUM_MAX)) / 100.0);
     }
 
     static boolean starvesMuon(ModelOptions options, PredictionTarget.Classes classes) {

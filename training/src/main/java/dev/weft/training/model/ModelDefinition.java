@@ -84,8 +84,7 @@ public record ModelDefinition(
         }
         boolean suited = options.drawing().isEmpty() && ClassDrawing.suits(encoding);
         ModelDefinition drawn = suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this;
-        ModelDefinition tuned = drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given));
-        return tuned.reshaped(ClassDrawing.momentumFor(tuned.options, classes, given))
+        return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
                 .startingAtSharesOf(encoding);
     }
 

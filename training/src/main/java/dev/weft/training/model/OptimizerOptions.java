@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class OptimizerOptions {
     static final List<String> ALTERABLE =
-            List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to", "muon_momentum");
+            List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to");
     static final List<String> NAMES = OptionValues.concat(
             List.of("optimizer", "provisional_update", "base_width", "average_iterations", "muon_tile"), ALTERABLE);
 
@@ -110,16 +110,7 @@ final class OptimizerOptions {
                 values.flag("provisional_update").orElse(false),
                 baseWidth,
                 whole(values, "average_iterations", recipe ? RECIPE_AVERAGE : 0),
-                tile(values, optimizer, batchSize),
-                muonMomentum(values, optimizer));
-    }
-
-    private static double muonMomentum(OptionValues values, Optimizer optimizer) {
-        if (optimizer != Optimizer.MUON && values.has("muon_momentum")) {
-            throw invalid("Option 'muon_momentum' needs optimizer = 'muon'");
-        }
-        return values.number("muon_momentum", kept -> kept >= 0.5 && kept <= 0.999, "a number from 0.5 to 0.999")
-                .orElse(Optimization.MOMENTUM_USUAL);
+                tile(values, optimizer, batchSize));
     }
 
     private static int tile(OptionValues values, Optimizer optimizer, int batchSize) {
@@ -172,9 +163,6 @@ final class OptimizerOptions {
         if (muon) {
             values.put("muon_tile", (long) options.tile());
         }
-        if (options.muonMomentum() != Optimization.MOMENTUM_USUAL) {
-            values.put("muon_momentum", options.muonMomentum());
-        }
         if (muon || options.baseWidth() > 0) {
             values.put("base_width", (long) options.baseWidth());
         }
@@ -198,8 +186,8 @@ final class OptimizerOptions {
     static List<String> refusedBy(String optimizer) {
         return switch (optimizer.toLowerCase(Locale.ROOT)) {
             case "muon" -> List.of();
-            case "sgd", "momentum" -> List.of("muon_tile", "muon_momentum", "base_width");
-            default -> List.of("muon_tile", "muon_momentum");
+            case "sgd", "momentum" -> List.of("muon_tile", "base_width");
+            default -> List.of("muon_tile");
         };
     }
 }

@@ -1,7 +1,6 @@
 package dev.weft.language.network;
 
 import dev.weft.language.network.StandardNetwork.Optimizer;
-import java.math.BigDecimal;
 
 /**
  * The options that {@code MINIMIZE} applies. The learning rate is not among them, since programs read it as a constant.
@@ -11,7 +10,6 @@ import java.math.BigDecimal;
  * @param baseWidth the width at which a layer gets the whole learning rate, and beyond which it gets less, or 0 if all get it
  * @param averageIterations about how many iterations the average of the weights spans at most, or 0 for no average
  * @param tile the side of the squares that Muon orthogonalises, or 0 with another optimizer
- * @param muonMomentum the share of its momentum that Muon keeps in a step. A record that lacks it has the usual one
  */
 public record Optimization(
         Optimizer optimizer,
@@ -21,22 +19,11 @@ public record Optimization(
         boolean provisional,
         int baseWidth,
         int averageIterations,
-        int tile,
-        double muonMomentum) {
+        int tile) {
     public static final int TILE_DEFAULT = 64;
-    public static final double MOMENTUM_USUAL = 0.9;
 
     /** Early in training, the average spans this part of the iterations so far. */
     private static final int AVERAGED_PART = 10;
-
-    public Optimization {
-        muonMomentum = muonMomentum == 0 ? MOMENTUM_USUAL : muonMomentum;
-    }
-
-    /** With the usual momentum. */
-    public Optimization(Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule, boolean provisional, int baseWidth, int averageIterations, int tile) {
-        this(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, averageIterations, tile, MOMENTUM_USUAL);
-    }
 
     /** With one rate for all tables, and no average. */
     public Optimization(
@@ -58,25 +45,20 @@ public record Optimization(
     }
 
     public Optimization withProvisionalUpdate() {
-        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true, baseWidth, averageIterations, tile, muonMomentum);
+        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true, baseWidth, averageIterations, tile);
     }
 
     public Optimization withBaseWidth(int width) {
         return new Optimization(
-                optimizer, weightDecay, clipNorm, schedule, provisional, width, averageIterations, tile, muonMomentum);
+                optimizer, weightDecay, clipNorm, schedule, provisional, width, averageIterations, tile);
     }
 
     public Optimization averagedOver(int iterations) {
-        return new Optimization(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, iterations, tile, muonMomentum);
+        return new Optimization(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, iterations, tile);
     }
 
     public boolean averages() {
         return averageIterations > 0;
-    }
-
-    /** The gradient's share in Muon's momentum. In binary, 1 - 0.9 would not be the 0.1 of stored models. */
-    double muonGain() {
-        return BigDecimal.ONE.subtract(BigDecimal.valueOf(muonMomentum)).doubleValue();
     }
 
     boolean treatsAllTablesAlike() {

@@ -107,7 +107,7 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
         String first = Minimization.moment(family, 1);
         String start = tables.layer().bias().isPresent() ? revived(tables) + "[$I]" : "$W[$I-1]";
         if (orthogonalizes(tables)) {
-            added.define(tables, recurrence, first, gradient, muonBlend("p.m", "g.m"));
+            added.define(tables, recurrence, first, gradient, "0.9 * p.m + 0.1 * g.m");
             added.define(
                     tables, "$W_direction[$I:1...]$P AS (%s)", orthogonalized(first + "[$I]$X", gradient + "[$I]$X"));
             added.define(tables, """
@@ -201,11 +201,7 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
 
     /** Muon's direction, from Nesterov's momentum. Times the root of a tile's side, its elements are about as large as 1. */
     private String orthogonalized(String momentum, String gradient) {
-        return "orthogonalize(%s, %d)".formatted(muonBlend(momentum, gradient), options.tile());
-    }
-
-    private String muonBlend(String momentum, String gradient) {
-        return "%s * %s + %s * %s".formatted(options.muonMomentum(), momentum, options.muonGain(), gradient);
+        return "orthogonalize(0.9 * %s + 0.1 * %s, %d)".formatted(momentum, gradient, options.tile());
     }
 
     /**
@@ -242,7 +238,7 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
         String direction = orthogonalizes(tables)
                 ? "%s * %s"
                         .formatted(
-                                muonScale(), orthogonalized(provisionalMoment(tables, 1, options.muonMomentum(), options.muonGain(), gradient), gradient))
+                                muonScale(), orthogonalized(provisionalMoment(tables, 1, 0.9, 0.1, gradient), gradient))
                 : switch (options.optimizer()) {
                     case SGD -> byTurn(1, 0.5) + " * " + gradient;
                     case MOMENTUM -> provisionalMoment(tables, 1, 0.9, 1, gradient);
