@@ -2,7 +2,7 @@
 
 - **Area:** models
 - **Class:** WRONG
-- **State:** **open**
+- **State:** open
 - **Found by:** [trials of Muon's momentum](../drawing-by-class.md#no-cure-in-muon-itself)
 - **Test:** `DrawingByClassTest.aRareClassBesideTwoCommonOnesIsPredictedAtItsRate`
 

@@ -117,7 +117,8 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
     private static long decayFor(ModelOptions options, PredictionTarget.Classes classes, double rareInABatch) {
         int usual = options.optimization().orElseThrow().schedule().decayIterations();
         double share = rareInABatch / options.batchSize();
-        double rareRows = share * classes.fitted().stream().mapToLong(ClassSize::rows).sum();
+        double rareRows =
+                share * classes.fitted().stream().mapToLong(ClassSize::rows).sum();
         double thinned = ClassChances.PASSES_MAX * rareRows / (options.batchSize() / 2.0);
         double byShare = usual * (share / SHARE_NOT_RARE) * (share / SHARE_NOT_RARE);
         double later = RARE_ROWS_ENOUGH / Math.clamp(rareInABatch, RARE_ROWS_MIN, RARE_ROWS_ENOUGH);

@@ -99,7 +99,7 @@ record Reshaper(ClusterNode cluster, Store store) {
                 content,
                 original.changedBy(addedFingerprint, addedOfWeights, content.bytes() - old.bytes())
                         .withFiles(original.manifest(), copies)
-.having(original.drawn().map(reshaping::carried)));
+                        .having(original.drawn().map(reshaping::carried)));
     }
 
     private long fingerprintOf(Version version, Map<Slot, Rect> matrices, int side) {

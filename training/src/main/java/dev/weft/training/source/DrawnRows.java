@@ -18,7 +18,9 @@ import java.util.stream.IntStream;
 public record DrawnRows(
         @JsonProperty("of") SortedMap<Integer, Long> ofClasses,
         @JsonProperty("rest") long ofOthers,
-        @JsonProperty("all") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ofAll) {
+
+        @JsonProperty("all") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long ofAll) {
     public DrawnRows(SortedMap<Integer, Long> ofClasses, long ofOthers) {
         this(ofClasses, ofOthers, 0);
     }

@@ -93,20 +93,25 @@ final class DrawingByClassTest {
     }
 
     private static double lossOfNewRows(String options) {
-        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'fraud', batch_size = 4096%s) AS SELECT %s, %s < 5 AS fraud FROM TABLE(sequence(0, 39999)) t(n)"
-                .formatted(options, NOISE, PER_MILLE));
+        sql.run(
+                "CREATE OR REPLACE MODEL thinned WITH (label = 'fraud', batch_size = 4096%s) AS SELECT %s, %s < 5 AS fraud FROM TABLE(sequence(0, 39999)) t(n)"
+                        .formatted(options, NOISE, PER_MILLE));
         sql.run("TRAIN MODEL thinned FOR 150 ITERATIONS");
-        return sql.doubleValue("SELECT -avg(0.995 * ln(probabilities[1]) + 0.005 * ln(probabilities[2])) FROM TABLE(predict('thinned', TABLE(SELECT %s FROM TABLE(sequence(40000, 43999)) t(n)), 150))".formatted(NOISE));
+        return sql.doubleValue(
+                "SELECT -avg(0.995 * ln(probabilities[1]) + 0.005 * ln(probabilities[2])) FROM TABLE(predict('thinned', TABLE(SELECT %s FROM TABLE(sequence(40000, 43999)) t(n)), 150))"
+                        .formatted(NOISE));
     }
 
     /** Neither of the common classes is thinned, and one batch in four has a fraud. */
     @Test
     @KnownBug(value = "rare-class-is-too-low-where-none-is-thinned", failsWith = "predicted over actual")
     void aRareClassBesideTwoCommonOnesIsPredictedAtItsRate() {
-        String rows = "SELECT %s, IF(n %% 1000 = 0, 'fraud', IF(sin(n) + sin(7.7e0 * n) > 0, 'air', 'boat')) AS kind FROM TABLE(sequence(%d, %d)) t(n)";
+        String rows =
+                "SELECT %s, IF(n %% 1000 = 0, 'fraud', IF(sin(n) + sin(7.7e0 * n) > 0, 'air', 'boat')) AS kind FROM TABLE(sequence(%d, %d)) t(n)";
         sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'kind') AS " + rows.formatted(NOISE, 0, 49_999));
         sql.run("TRAIN MODEL thinned FOR 200 ITERATIONS");
-        assertThat(sql.doubleValue("SELECT avg(probabilities[3]) * 1000 FROM TABLE(predict('thinned', TABLE(%s), 200))".formatted(rows.formatted(NOISE, 50_000, 51_999))))
+        assertThat(sql.doubleValue("SELECT avg(probabilities[3]) * 1000 FROM TABLE(predict('thinned', TABLE(%s), 200))"
+                        .formatted(rows.formatted(NOISE, 50_000, 51_999))))
                 .as("predicted over actual")
                 .isCloseTo(1, within(0.2));
     }
@@ -125,7 +130,8 @@ final class DrawingByClassTest {
     /** The promoted model's commonest class was its first, and becomes the second. Of its 94 thinned batches, 34 are left. */
     @Test
     void theCountsFollowAClassThatAPromotionMoves() {
-        String create = "CREATE OR REPLACE MODEL %s WITH (label = 'kind', id = 'id', hidden = ARRAY[8]) AS SELECT id, fragile, IF(lost, '%s', 'fine') AS kind FROM parcels";
+        String create =
+                "CREATE OR REPLACE MODEL %s WITH (label = 'kind', id = 'id', hidden = ARRAY[8]) AS SELECT id, fragile, IF(lost, '%s', 'fine') AS kind FROM parcels";
         sql.run(create.formatted("thinned", "astray"));
         fingerprintAt(1);
         sql.run(create.formatted("rival", "lost"));
@@ -141,7 +147,9 @@ final class DrawingByClassTest {
         assertThat(lostIn(37)).isBetween(7L, 8L);
         assertThat(sql.longValue("""
                         SELECT count(*) FROM TABLE(training_batch('thinned', 5)) JOIN parcels USING (id)
-                        WHERE NOT lost AND id IN (%s)""".formatted(seen))).as("common rows that came before").isZero();
+                        WHERE NOT lost AND id IN (%s)""".formatted(seen)))
+                .as("common rows that came before")
+                .isZero();
     }
 
     /** A batch of 256 has 7.7 lost parcels. */

@@ -35,8 +35,9 @@ public record Mix(long from, List<Long> drawn, Rota thinned, long thinnedUntil, 
         natural.count(0, from, uniformly);
         var endless = new Mix(from, Longs.asList(drawn.orElse(uniformly)), Rota.inProportionTo(kept), END, natural);
         double meanChance = Arrays.stream(kept).sum() / Arrays.stream(sizes).sum();
-        long until = endless.firstWhere((stratum, given) ->
-                examples[stratum] > 0 && chances[stratum] >= meanChance && given >= ClassChances.PASSES_MAX * examples[stratum]);
+        long until = endless.firstWhere((stratum, given) -> examples[stratum] > 0
+                && chances[stratum] >= meanChance
+                && given >= ClassChances.PASSES_MAX * examples[stratum]);
         return new Mix(from, endless.drawn, endless.thinned, until, natural);
     }
 

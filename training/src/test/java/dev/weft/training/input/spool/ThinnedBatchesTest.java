@@ -122,7 +122,8 @@ final class ThinnedBatchesTest {
         var partlyUniform = new DrawnRows(new TreeMap<>(Map.of(0, 12_000L)), 12_000).andUniformly(ROWS);
         var besideFewOthers = new DrawnRows(new TreeMap<>(Map.of(1, 100L)), 30_000);
         assertThat(Stream.of(ofAnotherMajority, partlyUniform, besideFewOthers)
-                        .map(drawn -> rareIn(cluster.read(from(ClassChances.AUTO, 9, Optional.of(drawn)), 10, 2, 2), 2)))
+                        .map(drawn ->
+                                rareIn(cluster.read(from(ClassChances.AUTO, 9, Optional.of(drawn)), 10, 2, 2), 2)))
                 .satisfiesExactly(
                         rare -> assertThat(rare).isCloseTo(50, within(1L)),
                         rare -> assertThat(rare).isCloseTo(50, within(1L)),
