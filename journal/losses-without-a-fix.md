@@ -460,3 +460,12 @@ The README and [the assumptions](../docs/guarantees.md#what-weft-assumes) give t
 ## An attached file that keeps its size and time
 
 [That is mended](replaced-files.md), by the file's time of change. For a mount that reports none truly, that entry shows that no amount of reading would do.
+
+## The ninth reading
+
+By someone who had written none of the above. **The bound and its three consequences are accepted: no protocol closes this loss, at any size.** The two runs are the same to every node that can be reached, and the four panels meet the bound.
+Two things are not proved, and the argument does not claim them.
+
+- **That one forgetful witness is the most that a large cluster could outlast.** Its run first cuts off all but six workers. While seven can be reached, five of seven would outlast two, and on 400 nodes that is nearly always. So the bound proves that some number must be assumed, and the number one stays a choice.
+- **That old disks are as hopeless as resumes.** A node knows that it has started. A cold start that heard all six seats would outlast three witnesses on old disks, and be defeated by the fourth. The argument excludes that by its clause that a start needs no more workers than running does.
+  That clause is the price that was set when [the panel came to bind](witnesses.md#a-panel-that-always-binds): after a site's loss of power, one dead seat must not need an operator.

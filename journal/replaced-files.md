@@ -29,3 +29,20 @@ A mount may show a changed file with its old size, times and inode, against POSI
 **No reader can be right there, however much it reads.** Take two files A and B with one footer, which differ in two pages. A writer puts A in place whenever the first page is read, and B for the second.
 Every read, and every hash of any number of passes, then returns what it would of a file M that has those two pages and never changes. M is valid and must be read, so the reader answers from a file that never existed.
 So it is an assumption, like that of a disk which keeps what it has synced. Hashes would catch the replacements that last, at the price of reading the table for each listing, and a mount does not say that it needs them.
+
+## Tried by someone who did not write it
+
+**The fix is accepted.** A writer exchanged two files of one size and time about twice a second, while statements read one `WITH` query of them twelve times, half of those with a `LIMIT`. Each way ran for 15 s, on ext4.
+
+| The file is | Before: mixed answers, of all | After: mixed, refused, of all |
+|---|--:|--:|
+| Written over | 2 of 16 | 0, 18, of 34 |
+| Renamed over | 4 of 31 | 0, 23, of 61 |
+| Swapped with its folder | 4 of 49 | 0, 23, of 99 |
+| Left alone | 0 of 55 | 0, 0, of 75 |
+
+The old build ran on one node, and the new on two. Twelve replacements between statements, some with another name for a column, gave no stale answer or column. A job's batch was still listed after another program had read the file, and refused after a replacement.
+No NFS or FUSE mount was tried.
+
+- **The replaced test of whole seconds had become weaker.** It calls the wait itself, so nothing showed that a listing does. `everyListingOfAChangedTableWaitsForATick` does, and fails without that call.
+- By reading, Linux dates a `write` when it begins. A single one that overwrites a large file in place, and lasts from before a listing until its rows have passed, is dated too early. That belongs to what remains above.

@@ -41,6 +41,20 @@ final class UnreplacedReadsTest {
         assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
     }
 
+    /** A listing's own work may take a tick while its code is cold, so there are many. */
+    @Test
+    void everyListingOfAChangedTableWaitsForATick(@TempDir Path dir) throws IOException {
+        var lake = new LakeFolder(Map.of("location", dir.toString()));
+        var manifests = new Manifests(lake, UnheardCatalog.create().heard());
+        Path file = Files.createDirectories(dir.resolve("t")).resolve("a.parquet");
+        for (int length = 1; length <= 10; length++) {
+            Files.write(file, new byte[length]);
+            long began = System.nanoTime();
+            assertThat(TableFiles.list(manifests, lake.locate("t"))).hasSize(1);
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(Duration.ofMillis(20));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"written over", "renamed over", "swapped with its folder"})
     void aFileOnAMountThatKeepsItsSizeAndTimeIsNotTakenForItsPredecessor(String how, @TempDir Path dir)
