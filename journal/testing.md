@@ -444,3 +444,6 @@ The system could hold that level only by touching the memory of the largest shar
 | No node holds a byte of either, a minute after the job | A pool or a segment that any attempt has left behind |
 
 The night still prints the old figure, without judging it. A night is judged as soon as it ends, and no longer waits for the quiet run to catch up first.
+
+A trial of six minutes with `--threads 4`, and so with G1, ran on three cores. It had the first of the balancer's fixes, and the one that we took back. Its groups moved five times in the first four minutes, and no node held anything after the job.
+It **failed** on both gateways' memory and on one's live heap, in quarters in which code is still being compiled. Under G1 one gateway's heap moved between 335 and 553 MB, and what counts as its live heap between 152 and 214, so a whole night may fail on that alone.
