@@ -66,7 +66,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 |---|---|
 | [The SQL engine](sql-engine.md) | Why Trino runs the queries but not the training, and which of its parts we replaced |
 | [The table format](table-format.md) | How a table of a million files commits in one small record |
-| [Merging small files](merging.md) | How appends become few files in five writes, and why a merge loses every race with a user |
+| [Merging small files](merging.md) | How appends become few files in five writes |
+| [Deleted rows](deleted-rows.md) | Why they lie in roots of their own, when two changes conflict, and how a deletion follows a merge |
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |
 | [Widening a column](widening-columns.md) | Only the changes of type that no stored byte notices |
 | [Answers from manifests](answers-from-manifests.md) | Counts and deletions that open no file, and limits that follow the cluster |

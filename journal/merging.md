@@ -27,7 +27,7 @@ A `DELETE`, `UPDATE` or `MERGE` names the files that it rewrote, and a merge may
 | Restart the statement | Trino restarts at the same snapshot, and a long statement could lose again and again |
 | Merges wait while a change runs | The snapshot is taken before the connector learns that the statement is a change, so a gap remains. Steady updates would stop all merging |
 | Map the deleted rows into the merged files | The gateway would rewrite data inside a commit |
-| **The statement undoes the steps in its way** | Chosen. It touches only manifests, and costs the merge's work, never the user's |
+| **The statement undoes the steps in its way** | Chosen, until [deleted rows](deleted-rows.md) could follow a merge. It touches only manifests, and costs the merge's work, never the user's |
 
 We first took any difference in the files that a statement had read for a conflict, once some other change had committed. A test of two changes after one merge failed: the first one's undoing looked like a change to the second.
 So `RivalChanges` leaves out both the merges and their undoing.

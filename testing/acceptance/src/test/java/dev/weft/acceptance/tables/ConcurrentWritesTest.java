@@ -98,6 +98,41 @@ final class ConcurrentWritesTest {
     }
 
     @Test
+    void changesToDifferentRowsOfOneFileAllSucceed() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("apart")) {
+            sql.execute("CREATE TABLE t AS SELECT k, 0 AS n FROM UNNEST(sequence(0, %d)) t(k)".formatted(CLIENTS - 1));
+            onEachClient(client -> {
+                try (Sql writer = connect(client)) {
+                    writer.execute("UPDATE apart.t SET n = n + 1 WHERE k %% %d = %d".formatted(CLIENTS, client));
+                    writer.execute("""
+                            MERGE INTO apart.t USING (VALUES %d, %d, %d) AS s (k) ON t.k = s.k
+                            WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 2)""".formatted(client, client + CLIENTS, client + 2 * CLIENTS));
+                    writer.execute("DELETE FROM apart.t WHERE abs(k) = " + (client + CLIENTS));
+                }
+            });
+            assertThat(sql.rows("SELECT count(*), count(DISTINCT k), min(n), max(n) FROM t"))
+                    .containsExactly(List.of(2L * CLIENTS, 2L * CLIENTS, 2, 2));
+        }
+    }
+
+    @Test
+    void aChangeThatCountsItsOwnTableSeesEveryEarlierOne() throws Exception {
+        try (Sql sql = cluster.connectToNewSchema("rota")) {
+            sql.execute("CREATE TABLE t AS SELECT k, true AS on_call FROM UNNEST(sequence(0, %d)) t(k)"
+                    .formatted(CLIENTS - 1));
+            onEachClient(client -> {
+                try (Sql writer = connect(client)) {
+                    executeUnlessInConflict(
+                            writer,
+                            "UPDATE rota.t SET on_call = false WHERE k = %d AND (SELECT count(*) FROM rota.t WHERE on_call) = %d"
+                                    .formatted(client, CLIENTS));
+                }
+            });
+            assertThat(sql.longValue("SELECT count_if(NOT on_call) FROM t")).isOne();
+        }
+    }
+
+    @Test
     void replacingATableWithItsOwnRowsLosesNoInsert() throws Exception {
         try (Sql sql = cluster.connectToNewSchema("rewrites")) {
             sql.execute("CREATE TABLE log AS SELECT 0 AS n");

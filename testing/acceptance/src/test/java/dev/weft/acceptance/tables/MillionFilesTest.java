@@ -134,7 +134,7 @@ final class MillionFilesTest {
                             TableOperation.INSERT,
                             open.lease(),
                             new FileChanges(files, DistinctCounts.NONE, List.of()),
-                            _ -> false);
+                            List.of());
             node.membership().remove(node.self().id());
         }
     }

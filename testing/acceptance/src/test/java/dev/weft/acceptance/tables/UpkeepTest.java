@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Files are merged and history is kept, with nobody asking. */
 final class UpkeepTest {
@@ -66,6 +70,20 @@ final class UpkeepTest {
         assertThat(sql.longValue(third + " - INTERVAL '0.001' SECOND")).isEqualTo(100 * 101 / 2);
         assertThatThrownBy(() -> sql.rows(third + " - INTERVAL '1' DAY"))
                 .hasMessageContaining("no version of that time");
+    }
+
+    @Test
+    void aFileThatLosesManyRowsIsRewrittenUnaskedAndOneThatLosesFewWhenAsked() {
+        sql.execute(
+                "CREATE TABLE worn WITH (partitioned_by = ARRAY['part']) AS SELECT n % 2 part, n, sha512(to_big_endian_64(n)) filler FROM TABLE(sequence(0, 199999)) t(n)");
+        sql.execute("ALTER TABLE worn EXECUTE optimize");
+        sql.execute("DELETE FROM worn WHERE n % 4 = 0 OR n = 1");
+        String deleted = "SELECT sum(deleted_rows) FROM \"worn$files\"";
+        Await.until("the deletions are folded", () -> sql.longValue(deleted) <= 1);
+        assertThat(sql.longValue(deleted)).isOne();
+        sql.execute("ALTER TABLE worn EXECUTE optimize");
+        assertThat(sql.longValue(deleted)).isZero();
+        assertThat(sql.rows("SELECT count(*), sum(n) FROM worn")).containsExactly(List.of(149_999L, 14_999_999_999L));
     }
 
     @Test
@@ -123,6 +141,23 @@ final class UpkeepTest {
                 .isEqualTo(expected.entrySet().stream()
                         .map(row -> List.<Object>of(row.getKey(), row.getValue()))
                         .toList());
+    }
+
+    /** {@code -Dseed} plays another game, and {@code -Dgames} several. Only tables of odd seeds have buckets. */
+    @Test
+    void randomChangesOfSeveralWritersAreReadAlikeInEveryWay(@TempDir Path backups) {
+        LongStream.iterate(Long.getLong("seed", 1), seed -> seed + 1)
+                .limit(Long.getLong("games", 1))
+                .forEach(seed -> {
+                    List<RandomChanges.Event> events = Arrays.asList(RandomChanges.Event.values());
+                    Collections.shuffle(events, new Random(seed));
+                    try (var game = new RandomChanges(cluster, backups, seed)) {
+                        for (RandomChanges.Event event : events) {
+                            game.round(event);
+                        }
+                        game.compareTraining();
+                    }
+                });
     }
 
     private static void optimizeUntil(AtomicBoolean over) {

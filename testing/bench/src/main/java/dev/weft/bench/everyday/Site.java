@@ -1,11 +1,13 @@
 package dev.weft.bench.everyday;
 
+import com.google.common.collect.Streams;
 import dev.weft.bench.workload.Tpch;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster that is measured, which starts when it is first needed, and the tables and files that rows share. */
@@ -93,6 +96,18 @@ final class Site implements AutoCloseable {
         return name;
     }
 
+    /** Stores 40 million readings of sensors at scale 3, in the order of their ids and times, unless they are there. */
+    String readings() {
+        sql().execute("""
+                CREATE TABLE IF NOT EXISTS readings AS
+                SELECT n AS reading_id, n / 40 + n * 7919 %% 5000 AS shipment_id,
+                    TIMESTAMP '2026-01-01 00:00:00.000' + n * INTERVAL '0.750' SECOND AS read_at,
+                    round(4 + 6 * sin(n * 1.7e0), 2) AS temperature_c, round(55 + 30 * sin(n * 2.3e0), 1) AS humidity_pct,
+                    round(power(sin(n * 3.1e0), 8) * 3, 3) AS shock_g
+                FROM TABLE(sequence(0, %d)) t(n)""".formatted(Math.round(Double.parseDouble(scale) * 40e6 / 3) - 1));
+        return "readings";
+    }
+
     /** The file of a table of TPC-H, which is unloaded unless it is there. */
     Path unloaded(String table, String format) {
         Path file = file(table + "." + format);
@@ -111,30 +126,55 @@ final class Site implements AutoCloseable {
 
     /** Runs round 0 to warm up, and times the others. Processor time is that of the nodes. */
     Times time(IntConsumer round) {
-        round.accept(0);
-        List<Double> seconds = new ArrayList<>();
-        List<Double> processorSeconds = new ArrayList<>();
-        for (int next = 1; next <= rounds; next++) {
-            int number = next;
-            double before = processorSeconds();
-            seconds.add(Times.secondsOf(() -> round.accept(number)));
-            processorSeconds.add(processorSeconds() - before);
-        }
-        return new Times(seconds, processorSeconds);
+        return timeInTurn(List.of(round)).getFirst();
     }
 
-    /** What all the nodes have used so far. Each has the gateways' addresses on its command line. */
+    List<Times> timeInTurn(List<IntConsumer> works) {
+        works.forEach(work -> work.accept(0));
+        List<Times> times = works.stream()
+                .map(_ -> new Times(new ArrayList<>(), new ArrayList<>()))
+                .toList();
+        for (int next = 1; next <= rounds; next++) {
+            int number = next;
+            Streams.forEachPair(works.stream(), times.stream(), (work, its) -> {
+                double before = processorSeconds();
+                its.seconds().add(Times.secondsOf(() -> work.accept(number)));
+                its.processorSeconds().add(processorSeconds() - before);
+            });
+        }
+        return times;
+    }
+
+    /** What all the nodes have used so far. */
     double processorSeconds() {
-        String gateway = "127.0.0.1:" + server().getPort();
-        return ProcessHandle.allProcesses()
-                        .map(ProcessHandle::info)
-                        .filter(process -> process.commandLine()
-                                .filter(line -> line.contains("Weft node ") && line.contains(gateway))
-                                .isPresent())
-                        .flatMap(process -> process.totalCpuDuration().stream())
+        return nodes().flatMap(node -> node.info().totalCpuDuration().stream())
                         .mapToLong(Duration::toMillis)
                         .sum()
                 / 1e3;
+    }
+
+    /** What all the nodes have written to their disks so far, by the kernel's count: every copy, the catalog and the logs. */
+    long bytesWritten() {
+        return nodes().mapToLong(node -> {
+                    try (Stream<String> lines = Files.lines(Path.of("/proc/%d/io".formatted(node.pid())))) {
+                        return lines.filter(line -> line.startsWith("write_bytes"))
+                                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                                .sum();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .sum();
+    }
+
+    /** Each has the gateways' addresses on its command line. */
+    private Stream<ProcessHandle> nodes() {
+        String gateway = "127.0.0.1:" + server().getPort();
+        return ProcessHandle.allProcesses()
+                .filter(process -> process.info()
+                        .commandLine()
+                        .filter(line -> line.contains("Weft node ") && line.contains(gateway))
+                        .isPresent());
     }
 
     Row besideTraining(Supplier<Row> work) {

@@ -1,70 +1,98 @@
 package dev.weft.sql.tables.catalog;
 
-import dev.weft.cluster.catalog.Entry;
 import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.manifest.LiveRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.sql.tables.catalog.manifest.TreeDifference;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Finds out whether other statements have changed the files that a DELETE, UPDATE or MERGE read. */
-record RivalChanges(Store store, ManifestTree manifests, Predicate<ManifestEntry> scanned) {
+/** Finds out whether other statements have added or deleted rows on which a DELETE, UPDATE or MERGE depends. */
+final class RivalChanges {
+    private final Store store;
+    private final ManifestTree manifests;
+    private final Table seen;
+    private final ChangeCondition condition;
+
+    /** A commit may be tried several times, and reads no rows twice. */
+    private final Map<Rows, Boolean> matched = new HashMap<>();
+
+    /** The rows of a file that lived when it had one count of deleted rows, and did not when it had another. */
+    private record Rows(FileRef file, long from, long to) {}
+
+    RivalChanges(Store store, ManifestTree manifests, Table seen, ChangeCondition condition) {
+        this.store = store;
+        this.manifests = manifests;
+        this.seen = seen;
+        this.condition = condition;
+    }
+
     /**
      * Inserts alone do not count: they read nothing of the table, so they can be taken to have come afterwards. Nor does a
-     * merge, so only the stretches between merges are compared, and nor does its undoing.
+     * merge, so only the stretches between merges are compared.
      *
-     * @param merges the records of those in between, oldest first
+     * @param merges those in between, oldest first
      */
-    boolean areBetween(Table seen, List<Entry> merges, Table now) {
+    boolean areBefore(Table now, List<RecentMerge> merges) {
         if (now.changedAt() <= seen.current().number()) {
             return false;
         }
-        Set<FileRef> swappedBack = new HashSet<>();
-        Set<FileRef> returned = new HashSet<>();
-        Set<FileRef> withdrawn = new HashSet<>();
-        Predicate<ManifestEntry> compared = scanned.and(entry -> !swappedBack.contains(entry.ref()));
+        // The statement's types may be too narrow for the rows that have come since.
+        boolean readable = now.current()
+                .definition()
+                .withoutComments()
+                .equals(seen.current().definition().withoutComments());
         List<Subtree> from = seen.current().roots();
-        for (Entry record : merges) {
-            RecentMerge merge = record.as(RecentMerge.class);
-            if (differ(from, merge.before(), compared)) {
+        for (RecentMerge merge : merges) {
+            if (differ(from, merge.before(), readable)) {
                 return true;
             }
             from = merge.after();
-            List<RecentMerge.Step> steps = merge.readSteps(store);
-            for (int index = 0; index < steps.size(); index++) {
-                RecentMerge.Step step = steps.get(index);
-                if (merge.undone().contains(index)) {
-                    swappedBack.addAll(step.inputs());
-                    swappedBack.addAll(step.outputs());
-                    returned.addAll(step.inputs());
-                    withdrawn.addAll(step.outputs());
-                } else {
-                    step.inputs().forEach(returned::remove);
-                }
-            }
         }
-        returned.removeAll(withdrawn);
-        return differ(from, now.current().roots(), compared) || lacksAny(merges, now, returned);
+        return differ(from, now.current().roots(), readable);
     }
 
-    private boolean differ(List<Subtree> earlier, List<Subtree> later, Predicate<ManifestEntry> filter) {
-        return !TreeDifference.between(manifests, earlier, later, filter).isEmpty();
+    private boolean differ(List<Subtree> earlier, List<Subtree> later, boolean readable) {
+        TreeDifference files = TreeDifference.between(manifests, earlier, later, condition);
+        if (files.added().stream().anyMatch(file -> !readable || mayMatchLiveRows(file))) {
+            return true;
+        }
+        // Whether a row that the statement deletes is still there is found when it is deleted.
+        if (!condition.dependsOnKeptRows()) {
+            return false;
+        }
+        if (files.removed().stream().anyMatch(file -> !readable || mayMatchLiveRows(file))) {
+            return true;
+        }
+        LiveRows after = manifests.liveRows(later);
+        return !later.stream().filter(Subtree::isDeletions).allMatch(earlier::contains)
+                && manifests.files(earlier).stream(condition)
+                        .filter(file ->
+                                after.of(file.ref()).count() > file.deleted().count())
+                        .anyMatch(file -> !readable || mayMatchLostRows(file, after));
     }
 
-    /** Whether one of these inputs of undone merges is gone. The statement may have read its rows in the files that it was made of. */
-    private boolean lacksAny(List<Entry> merges, Table now, Set<FileRef> inputs) {
-        Predicate<ManifestEntry> among = scanned.and(entry -> entry.ref().manifest() || inputs.contains(entry.ref()));
-        List<Subtree> roots = now.current().roots();
-        return merges.stream()
-                .map(record -> record.as(RecentMerge.class))
-                .filter(merge -> !merge.undone().isEmpty())
-                .map(merge -> TreeDifference.between(manifests, merge.before(), roots, among))
-                .anyMatch(difference -> difference.removed() > 0);
+    private boolean mayMatchLiveRows(ManifestEntry file) {
+        return matched.computeIfAbsent(
+                new Rows(file.ref(), file.deleted().count(), file.storedRows()),
+                _ -> condition.mayMatch(file, file.deleted().read(store)));
+    }
+
+    private boolean mayMatchLostRows(ManifestEntry file, LiveRows after) {
+        return matched.computeIfAbsent(
+                new Rows(
+                        file.ref(), file.deleted().count(), after.of(file.ref()).count()),
+                _ -> {
+                    RoaringBitmap others = after.of(file.ref()).read(store);
+                    others.flip(0, file.storedRows());
+                    others.or(file.deleted().read(store));
+                    return condition.mayMatch(file, others);
+                });
     }
 }

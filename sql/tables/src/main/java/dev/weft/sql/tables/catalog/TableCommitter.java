@@ -3,21 +3,20 @@ package dev.weft.sql.tables.catalog;
 import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 import static io.trino.spi.StandardErrorCode.USER_CANCELED;
 
-import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Striped;
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogUnavailable;
-import dev.weft.cluster.catalog.Entry;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.TooManyConflicts;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
-import dev.weft.sql.tables.catalog.manifest.FileRemoval;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.RowRemoval;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.sql.tables.catalog.manifest.TreeWriter;
 import dev.weft.store.FileRef;
@@ -28,9 +27,9 @@ import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +49,6 @@ public final class TableCommitter {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private static final int MERGE_ATTEMPTS = 3;
-    private static final Predicate<ManifestEntry> UNFINISHED = entry -> entry.unfinished() > 0;
 
     private final Catalog catalog;
     private final Store store;
@@ -108,12 +106,11 @@ public final class TableCommitter {
     }
 
     /**
-     * Commits a new version of a table. There are two kinds of conflict: the statement removes a file that another
-     * commit has removed, or it is a {@link TableOperation#CHANGE} that would no longer read the same files because of
-     * a commit since it began. A merge is neither.
+     * Commits a new version of a table. There are two kinds of conflict: the statement deletes a row that another has deleted, or it is a
+     * {@link TableOperation#CHANGE} whose condition matches other rows because of a commit since it began. A merge is neither.
      *
      * @param seen the table as the statement saw it
-     * @param scanned passes the files that the statement reads, which include those that it removes
+     * @param conditions match all the rows that it has read, and so those that it deletes
      */
     public void change(
             SchemaTableName name,
@@ -121,55 +118,91 @@ public final class TableCommitter {
             TableOperation operation,
             Lease lease,
             FileChanges changes,
-            Predicate<ManifestEntry> scanned) {
-        if (changes.added().isEmpty() && changes.removed().isEmpty()) {
+            List<ChangeCondition> conditions) {
+        if (changes.isEmpty()) {
             return;
         }
         TreeWriter writer = writer(seen, lease);
         List<Subtree> added = newRoots(writer, seen.current().definition(), changes);
-        var removal = new FileRemoval(writer);
-        commit(name, seen, writer, (change, table, before) -> {
-            List<Entry> merges =
-                    operation == TableOperation.INSERT ? List.of() : RecentMerge.since(change.snapshot(), seen);
-            if (operation == TableOperation.CHANGE
-                    && new RivalChanges(store, manifestTree, scanned).areBetween(seen, merges, table)) {
+        Remainder remainder = operation == TableOperation.INSERT
+                ? (_, _, roots) -> roots
+                : remainder(name, seen, writer, changes, conditions);
+        commit(
+                name,
+                seen,
+                writer,
+                (change, table, before) -> TableRules.commit(
+                        lease.guardAndEnd(change),
+                        name,
+                        table,
+                        operation,
+                        table.current().definition(),
+                        concat(remainder.of(change.snapshot(), table, before), added)));
+    }
+
+    private interface Remainder {
+        /** A table's roots without the rows that a statement deletes. It throws if there is a conflict. */
+        List<Subtree> of(Snapshot snapshot, Table table, List<Subtree> roots);
+    }
+
+    private Remainder remainder(
+            SchemaTableName name,
+            Table seen,
+            TreeWriter writer,
+            FileChanges changes,
+            List<ChangeCondition> conditions) {
+        List<RivalChanges> rivals = conditions.stream()
+                .map(condition -> new RivalChanges(store, manifestTree, seen, condition))
+                .toList();
+        var chosen = new ChosenRows(store, manifestTree.liveRows(seen.current().roots()), changes);
+        var removal = new RowRemoval(
+                store, manifestTree, writer, entry -> conditions.stream().anyMatch(condition -> condition.test(entry)));
+        Remainder remainder = (snapshot, table, roots) -> {
+            List<RecentMerge> merges = RecentMerge.since(snapshot, seen);
+            if (rivals.stream().anyMatch(rival -> rival.areBefore(table, merges))) {
                 throw conflict(name);
             }
-            var undo = new MergeUndo(store, manifestTree, changes.removed(), merges);
-            Predicate<ManifestEntry> among = merges.isEmpty() ? scanned : scanned.or(UNFINISHED);
-            List<Subtree> roots = new ArrayList<>(removal.without(before, undo.toRemove(), among)
-                    // A merge may have made a finished file of which the statement would read nothing.
-                    .or(() -> merges.isEmpty()
-                            ? Optional.empty()
-                            : new FileRemoval(writer).without(before, undo.toRemove(), _ -> true))
-                    .orElseThrow(() -> conflict(name)));
-            if (!undo.toRestore().isEmpty()) {
-                roots.add(writer.build(undo.toRestore(), writer.distinctIn(before)));
-            }
-            roots.addAll(added);
-            undo.record(change);
-            TableRules.commit(
-                    lease.guardAndEnd(change),
-                    name,
-                    table,
-                    operation,
-                    table.current().definition(),
-                    roots);
-        });
+            return chosen.takenFrom(roots, merges, removal).orElseThrow(() -> conflict(name));
+        };
+        // Most of the reading and writing is done here, where no other statement waits for it.
+        try (PinnedSnapshot pin = patiently(Deadline.after(PATIENCE), store::pin)) {
+            Table table = TableRules.stillThere(pin.snapshot(), name, seen);
+            remainder.of(pin.snapshot(), table, table.current().roots());
+        }
+        return remainder;
     }
 
     /**
-     * Puts merged files in the place of their inputs, without making a version. A step is left out if the table has lost one of its inputs.
+     * Puts merged files in the place of their inputs, without making a version. Rows that were deleted meanwhile are deleted where they lie
+     * now. A step is left out if the table has lost one of its inputs.
      *
-     * @param steps each adds files that hold the rows of the unfinished files that it removes
+     * @param seen the table whose live rows were copied
+     * @param steps each adds files that hold the rows of those that it removes
+     * @param among passes at least those that are removed
      * @return the steps that were committed
      */
-    public List<FileChanges> merge(SchemaTableName name, Table seen, Lease lease, List<FileChanges> steps) {
+    public List<FileChanges> merge(
+            SchemaTableName name, Table seen, Lease lease, List<FileChanges> steps, Predicate<ManifestEntry> among) {
+        TreeWriter writer = writer(seen, lease);
+        var removal = new RowRemoval(store, manifestTree, writer, among);
+        Set<FileRef> inputs = Set.copyOf(FileChanges.union(steps).removed());
         for (int attempt = 0; attempt < MERGE_ATTEMPTS; attempt++) {
             try (PinnedSnapshot pin = store.pin()) {
-                Table table = TableRules.stillThere(pin.snapshot(), name, seen);
-                List<FileChanges> possible = withAllInputs(table, steps);
-                if (possible.isEmpty() || tryMerge(name, seen, table.current().roots(), lease, possible)) {
+                List<Subtree> recent = TableRules.stillThere(pin.snapshot(), name, seen)
+                        .current()
+                        .roots();
+                Map<FileRef, Long> stored = removal.storedRows(recent, inputs);
+                List<FileChanges> possible = steps.stream()
+                        .filter(step -> stored.keySet().containsAll(step.removed()))
+                        .toList();
+                if (possible.isEmpty()) {
+                    return possible;
+                }
+                List<Subtree> added = newRoots(writer, seen.current().definition(), FileChanges.union(possible));
+                var swap = new FileSwap(store, manifestTree, writer, removal, seen, possible, added);
+                // Most manifests are rewritten here, where no statement waits for it.
+                if (swap.in(recent).isPresent()
+                        && tryMerge(name, seen, lease, swap, RecentMerge.write(store, lease, possible, stored))) {
                     return possible;
                 }
             }
@@ -177,54 +210,24 @@ public final class TableCommitter {
         return List.of();
     }
 
-    private List<FileChanges> withAllInputs(Table table, List<FileChanges> steps) {
-        Set<FileRef> missing =
-                steps.stream().flatMap(step -> step.removed().stream()).collect(Collectors.toCollection(HashSet::new));
-        manifestTree.files(table.current().roots()).stream(UNFINISHED)
-                .takeWhile(_ -> !missing.isEmpty())
-                .forEach(file -> missing.remove(file.ref()));
-        return steps.stream()
-                .filter(step -> step.removed().stream().noneMatch(missing::contains))
-                .toList();
-    }
-
-    private boolean tryMerge(
-            SchemaTableName name, Table seen, List<Subtree> recent, Lease lease, List<FileChanges> steps) {
-        FileChanges all = FileChanges.union(steps);
-        Set<FileRef> inputs = Set.copyOf(all.removed());
-        Preconditions.checkArgument(inputs.size() == all.removed().size(), "A file cannot be merged twice");
-        TreeWriter writer = writer(seen, lease);
-        List<Subtree> added = newRoots(writer, seen.current().definition(), all);
-        FileRef stepsFile = RecentMerge.write(
-                store, lease, steps.stream().map(this::namesIn).toList());
-        var removal = new FileRemoval(writer);
-        // Most manifests are rewritten here, where no statement waits for it.
-        if (removal.without(recent, inputs, UNFINISHED).isEmpty()) {
-            return false;
-        }
+    private boolean tryMerge(SchemaTableName name, Table seen, Lease lease, FileSwap swap, FileRef stepsFile) {
         AtomicBoolean merged = new AtomicBoolean();
-        commit(name, seen, writer, (change, table, before) -> {
-            Optional<List<Subtree>> kept = removal.without(before, inputs, UNFINISHED);
-            merged.set(kept.isPresent()
-                    && table.current().definition().equals(seen.current().definition()));
-            if (merged.get()) {
-                List<Subtree> roots = Stream.concat(kept.orElseThrow().stream(), added.stream())
-                        .toList();
+        commit(name, seen, writer(seen, lease), (change, table, before) -> {
+            Optional<List<Subtree>> after = swap.in(before)
+                    .filter(_ ->
+                            table.current().definition().equals(seen.current().definition()));
+            merged.set(after.isPresent());
+            after.ifPresent(roots -> {
                 TableRules.replaceFiles(lease.guardAndEnd(change), name, table, roots);
-                new RecentMerge(table.current().number(), table.current().roots(), roots, stepsFile, Set.of())
+                new RecentMerge(table.current().number(), table.current().roots(), roots, stepsFile)
                         .append(change, table);
-            }
+            });
         });
         return merged.get();
     }
 
-    private RecentMerge.Step namesIn(FileChanges step) {
-        List<Subtree> outputs = step.added().stream().map(ManifestEntry::tree).toList();
-        return new RecentMerge.Step(
-                step.removed(),
-                manifestTree.files(outputs).stream(_ -> true)
-                        .map(ManifestEntry::ref)
-                        .toList());
+    private static List<Subtree> concat(List<Subtree> some, List<Subtree> others) {
+        return Stream.concat(some.stream(), others.stream()).toList();
     }
 
     private interface Edit {
@@ -256,7 +259,7 @@ public final class TableCommitter {
     private static TrinoException conflict(SchemaTableName name) {
         return new TrinoException(
                 TRANSACTION_CONFLICT,
-                "Another statement changed the same files of '%s' meanwhile; nothing was changed, try again"
+                "Another statement changed or added matching rows of '%s' meanwhile; nothing was changed, try again"
                         .formatted(name));
     }
 
@@ -323,10 +326,29 @@ public final class TableCommitter {
         return rows.get();
     }
 
-    private static List<Subtree> rootsWithout(TableVersion version, Set<FileRef> lost, TreeWriter writer) {
-        return version.roots().stream()
-                .flatMap(root -> writer.without(root, lost::contains, _ -> true).stream())
+    /** A file goes too if it is no longer known which of its rows live, so that no deleted row comes back. */
+    private List<Subtree> rootsWithout(TableVersion version, Set<FileRef> lost, TreeWriter writer) {
+        List<Subtree> layers =
+                version.roots().stream().filter(Subtree::isDeletions).toList();
+        if (layers.stream().map(Subtree::ref).anyMatch(lost::contains)) {
+            return List.of();
+        }
+        Set<FileRef> gone = new HashSet<>(lost);
+        manifestTree.liveRows(layers).files().stream()
+                .filter(worn -> worn.deleted().packs().anyMatch(lost::contains))
+                .forEach(worn -> gone.add(worn.file()));
+        List<Subtree> trees = version.roots().stream()
+                .filter(root -> !root.isDeletions())
+                .flatMap(root -> writer.without(root, gone::contains, _ -> true).stream())
                 .toList();
+        Set<FileRef> worn = manifestTree.files(concat(trees, layers)).stream(entry -> !entry.exact())
+                .map(ManifestEntry::ref)
+                .collect(Collectors.toSet());
+        return concat(
+                trees,
+                layers.stream()
+                        .flatMap(layer -> writer.without(layer, file -> !worn.contains(file), _ -> true).stream())
+                        .toList());
     }
 
     /** Removes every row, and returns how many there were. */

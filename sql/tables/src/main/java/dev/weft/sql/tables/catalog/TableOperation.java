@@ -15,7 +15,7 @@ public enum TableOperation {
     /** A merge of files. It makes no version, but stored versions may have this name. */
     OPTIMIZE;
 
-    /** Whether a concurrent {@link #CHANGE} must check that it would still read the same files. */
+    /** Whether a concurrent {@link #CHANGE} must check that it would still find the same rows. */
     boolean changesRows() {
         return this == CHANGE || this == DELETE;
     }

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A table after one commit.
  *
- * @param roots a few dozen manifests at most, which together list every file
+ * @param roots a few dozen manifests at most, which together list every file and every deleted row
  */
 public record TableVersion(
         long number, Instant committedAt, TableOperation operation, TableDefinition definition, List<Subtree> roots) {

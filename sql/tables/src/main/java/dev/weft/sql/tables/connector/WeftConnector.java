@@ -10,7 +10,6 @@ import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.connector.merge.BackgroundMerges;
 import dev.weft.sql.tables.connector.merge.RunningChanges;
-import dev.weft.sql.tables.connector.merge.SmallInserts;
 import dev.weft.sql.tables.connector.merge.TableMerger;
 import dev.weft.sql.tables.connector.metadata.TableDefinitions;
 import dev.weft.sql.tables.connector.metadata.WeftMetadata;
@@ -143,7 +142,7 @@ public final class WeftConnector implements Connector {
                 manifestTree,
                 committer,
                 merger,
-                new SmallInserts(sinks),
+                sinks,
                 runningChanges,
                 access);
         return handleResolver.scopes().outcomes().witnessing(metadata);

@@ -47,6 +47,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -108,7 +109,7 @@ final class TableCommitterTest {
     }
 
     @Test
-    void aMergeLeavesOutOnlyTheStepWhoseFileWasRewrittenMeanwhile() {
+    void aMergeLeavesOutOnlyTheStepWhoseFileWasRemovedMeanwhile() {
         change(table(), 6, List.of());
         Table seen = table();
         FileRef rewritten = files.get(1L);
@@ -122,52 +123,13 @@ final class TableCommitterTest {
     }
 
     @Test
-    void aChangeUndoesTheMergesOfItsFilesAndNoOthers() {
-        change(table(), 6, List.of());
-        Table seen = table();
-        join(seen, List.of(List.of(0L, 1L), List.of(2L, 3L), List.of(4L, 5L)));
-        insert();
-        join(seen, List.of(List.of(6L, 7L, 9L)));
-
-        change(seen, 0, List.of(0L));
-        assertThat(list(TupleDomain.all()))
-                .containsExactlyInAnyOrder(files.get(1L), files.get(7L), files.get(8L), files.get(9L));
-
-        // Neither the first change nor what it has undone stands in the way of another that saw the same files.
-        change(seen, 0, List.of(1L, 4L));
-        assertThat(list(TupleDomain.all())).containsExactlyInAnyOrder(files.get(5L), files.get(7L), files.get(9L));
-    }
-
-    @Test
     void aMergeHidesNoConflictBetweenTwoChanges() {
         change(table(), 2, List.of());
         Table seen = table();
         merge(seen);
         join(seen, List.of(List.of(0L, 1L, 2L)));
 
-        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed the same files");
-    }
-
-    @Test
-    void norDoesAMergeThatTheOtherChangeHasUndone() {
-        change(table(), 2, List.of());
-        Table seen = table();
-        join(seen, List.of(List.of(0L, 1L)));
-        change(seen, 0, List.of(0L));
-
-        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed the same files");
-    }
-
-    @Test
-    void norDoTwoMergesOfWhichItHasUndoneOnlyTheSecond() {
-        change(table(), 3, List.of());
-        Table seen = table();
-        join(seen, List.of(List.of(0L, 1L)));
-        Table between = table();
-        join(between, List.of(List.of(2L, 3L)));
-        change(between, TableOperation.CHANGE, 0, List.of(3L), TupleDomain.all());
-
-        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed the same files");
+        assertThatThrownBy(() -> merge(seen)).hasMessageContaining("changed or added matching rows");
     }
 
     @Test
@@ -196,11 +158,13 @@ final class TableCommitterTest {
         }
         ManifestTree manifests = new ManifestTree(store, 1 << 26);
 
-        versions.forEach((earlier, before) -> versions.forEach((later, after) -> assertThat(
-                        TreeDifference.between(manifests, earlier, later, _ -> true))
-                .isEqualTo(new TreeDifference(
-                        Sets.difference(after, before),
-                        Sets.difference(before, after).size()))));
+        versions.forEach((earlier, before) -> versions.forEach((later, after) -> {
+            TreeDifference difference = TreeDifference.between(manifests, earlier, later, _ -> true);
+            assertThat(difference.added().stream().map(ManifestEntry::ref).collect(Collectors.toSet()))
+                    .isEqualTo(Sets.difference(after, before));
+            assertThat(difference.removed().stream().map(ManifestEntry::ref).collect(Collectors.toSet()))
+                    .isEqualTo(Sets.difference(before, after));
+        }));
     }
 
     @Test
@@ -244,7 +208,8 @@ final class TableCommitterTest {
         change(seen, 1, List.of(1L));
 
         files.put(0L, first);
-        assertThatThrownBy(() -> change(seen, 1, List.of(0L, 2L))).hasMessageContaining("changed the same files");
+        assertThatThrownBy(() -> change(seen, 1, List.of(0L, 2L)))
+                .hasMessageContaining("changed or added matching rows");
         assertThat(table().current().files()).isEqualTo(3);
     }
 
@@ -320,7 +285,7 @@ final class TableCommitterTest {
             FanOut.run(
                     List.of(1, 2, 3),
                     _ -> assertThatThrownBy(() -> committer.change(
-                                    NAME, seen, TableOperation.CHANGE, open.lease(), changes, _ -> true))
+                                    NAME, seen, TableOperation.CHANGE, open.lease(), changes, List.of(_ -> true)))
                             .hasMessageStartingWith("Nothing was changed"));
         }
 
@@ -372,7 +337,7 @@ final class TableCommitterTest {
                         DistinctCounts.NONE,
                         step.stream().map(files::get).toList()));
             }
-            return committer.merge(NAME, seen, open.lease(), steps).size();
+            return committer.merge(NAME, seen, open.lease(), steps, _ -> true).size();
         }
     }
 
@@ -404,7 +369,7 @@ final class TableCommitterTest {
                     operation,
                     open.lease(),
                     changes,
-                    new FileFilter(seen.current().definition(), read));
+                    List.of(new FileFilter(seen.current().definition(), read)::test));
         }
     }
 

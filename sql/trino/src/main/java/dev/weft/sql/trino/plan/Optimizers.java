@@ -14,6 +14,7 @@ import io.trino.cost.StatsCalculator;
 import io.trino.cost.TaskCountEstimator;
 import io.trino.metadata.Metadata;
 import io.trino.sql.PlannerContext;
+import io.trino.sql.gen.PageFunctionCompiler;
 import io.trino.sql.planner.PlanOptimizers;
 import io.trino.sql.planner.PlanOptimizersFactory;
 import io.trino.sql.planner.iterative.IterativeOptimizer;
@@ -51,12 +52,16 @@ public final class Optimizers implements PlanOptimizersFactory {
             TaskCountEstimator nodes,
             Provider<Bypass> bypass,
             EncodeResult encodeResult,
+            PageFunctionCompiler compiler,
             PlannerContext planner) {
         this.trinos = trinos;
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         var dealRows = new DealRows(statistics, nodes);
         var twins = new Twins(metadata);
         optimizers.add(indexOf("OptimizeWritesAndScanPartitioning", optimizers) + 1, new AnswerFromManifests(planner));
+        optimizers.add(
+                indexOf("DetermineJoinDistributions", optimizers) + 1,
+                new TellConditions(metadata, statistics, compiler));
         optimizers.add(indexOf("RemoveEmptyWrites", optimizers), dealRows::countNodes);
         optimizers.add(indexOf("PushTableWriteThroughUnion", optimizers) + 1, dealRows);
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));

@@ -7,6 +7,7 @@ import io.trino.spi.predicate.ValueSet;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.VarcharType;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * What is known of one column's values in a file or a subtree.
@@ -34,6 +35,18 @@ public record ColumnSummary(long values, long nulls, long bytes, byte[] min, byt
             high = Arrays.compareUnsigned(max, other.max) >= 0 ? max : other.max;
         }
         return new ColumnSummary(values + other.values, nulls + other.nulls, bytes + other.bytes, low, high);
+    }
+
+    /** What is still known exactly when only so many of its rows are left. Its counts need all rows to be NULL or none, and its bounds need them all to be the same. */
+    public Optional<ColumnSummary> ofSome(long rows) {
+        if (values == 0) {
+            return Optional.of(new ColumnSummary(0, rows, bytes, min, max));
+        }
+        if (nulls > 0) {
+            return Optional.empty();
+        }
+        boolean same = bounded() && Arrays.equals(min, max);
+        return Optional.of(new ColumnSummary(rows, 0, bytes, same ? min : null, same ? max : null));
     }
 
     boolean bounded() {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * One line of a manifest: enough about a file, or about another manifest, to skip it. A file holds one partition, so its
@@ -14,6 +15,8 @@ import java.util.Map;
  * @param columns by field; a column that was added later is absent
  * @param unfinished how many of its files are small, and did not end because they were full
  * @param origin means nothing for a manifest
+ * @param deleted the rows of a file that a reader must leave out. Its tree counts only the others
+ * @param exact whether its columns describe only rows that live. If not, their counts and bounds may be too wide, and so may a manifest's count of rows
  */
 public record ManifestEntry(
         Subtree tree,
@@ -21,9 +24,22 @@ public record ManifestEntry(
         int lastBucket,
         Map<String, ColumnSummary> columns,
         long unfinished,
-        FileOrigin origin) {
+        FileOrigin origin,
+        DeletedRows deleted,
+        boolean exact) {
     /** A file of this size is never merged. */
     public static final long FINISHED_BYTES = 32 << 20;
+
+    /** An entry as it is stored, which knows of no deletion. */
+    public ManifestEntry(
+            Subtree tree,
+            int firstBucket,
+            int lastBucket,
+            Map<String, ColumnSummary> columns,
+            long unfinished,
+            FileOrigin origin) {
+        this(tree, firstBucket, lastBucket, columns, unfinished, origin, DeletedRows.NONE, true);
+    }
 
     /** An entry of whose files nothing more is known. */
     ManifestEntry(Subtree tree, int firstBucket, int lastBucket, Map<String, ColumnSummary> columns) {
@@ -77,6 +93,33 @@ public record ManifestEntry(
     /** Roughly how much heap it takes. */
     public int heapBytes() {
         return 320 + 160 * columns.size();
+    }
+
+    /** How many rows were written, deleted or not. */
+    public long storedRows() {
+        return tree.rows() + deleted.count();
+    }
+
+    /** The average size of a row in memory. */
+    public long rowBytes() {
+        return columns.values().stream().mapToLong(ColumnSummary::bytes).sum() / Math.max(1, storedRows());
+    }
+
+    /** A summary whose counts are those of the rows that live, and whose bounds are no wider for the others, if one is known. */
+    public Optional<ColumnSummary> exactColumn(String field) {
+        return Optional.ofNullable(columns.get(field))
+                .flatMap(column -> exact ? Optional.of(column) : column.ofSome(tree.rows()))
+                .filter(_ -> knowsRows());
+    }
+
+    /** Whether its count of rows is that of those that live. */
+    public boolean knowsRows() {
+        return exact || !ref().manifest();
+    }
+
+    ManifestEntry without(DeletedRows rows) {
+        var live = new Subtree(tree.ref(), tree.files(), tree.rows() - rows.count(), tree.bytes());
+        return new ManifestEntry(live, firstBucket, lastBucket, columns, unfinished, origin, rows, false);
     }
 
     public FileRef ref() {

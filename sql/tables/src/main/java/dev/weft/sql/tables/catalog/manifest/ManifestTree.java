@@ -1,9 +1,11 @@
 package dev.weft.sql.tables.catalog.manifest;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
+import dev.weft.store.FileWriter;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import java.util.ArrayDeque;
@@ -12,19 +14,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Reads the trees of manifests that list tables' files. Manifests never change, so they are cached by name. */
 public final class ManifestTree {
     private final Store store;
     private final Cache<FileRef, ManifestNode> cache;
+    private final Cache<FileRef, DeletionLayer> layers;
 
     public ManifestTree(Store store, long cacheBytes) {
         this.store = store;
-        this.cache = CacheBuilder.newBuilder()
+        this.cache = cache(cacheBytes, ManifestNode::heapBytes);
+        this.layers = cache(cacheBytes / 2, DeletionLayer::heapBytes);
+    }
+
+    private static <T> Cache<FileRef, T> cache(long bytes, ToIntFunction<T> heapBytes) {
+        return CacheBuilder.newBuilder()
                 .expireAfterAccess(Store.CACHED_WHEN_IDLE)
-                .maximumWeight(cacheBytes)
-                .<FileRef, ManifestNode>weigher((_, node) -> node.heapBytes())
+                .maximumWeight(bytes)
+                .<FileRef, T>weigher((_, value) -> heapBytes.applyAsInt(value))
                 .build();
     }
 
@@ -33,9 +43,15 @@ public final class ManifestTree {
         return new Cursor(roots);
     }
 
+    public LiveRows liveRows(List<Subtree> roots) {
+        return new LiveRows(
+                roots.stream().filter(Subtree::isDeletions).map(this::readLayer).toList());
+    }
+
     /** At most how many of the files below some roots are {@linkplain ManifestEntry#unfinished unfinished}. */
     public long unfinished(List<Subtree> roots) {
         return roots.stream()
+                .filter(root -> !root.isDeletions())
                 .flatMap(root -> read(root.ref()).entries().stream())
                 .mapToLong(ManifestEntry::unfinished)
                 .sum();
@@ -56,12 +72,36 @@ public final class ManifestTree {
         return ManifestEntry.over(written, node.entries());
     }
 
-    /** A depth-first walk, whose memory does not grow with the table. */
+    DeletionLayer readLayer(Subtree root) {
+        DeletionLayer layer = layers.getIfPresent(root.ref());
+        if (layer == null) {
+            layer = DeletionLayer.decode(store.readManifest(root.ref()));
+            layers.put(root.ref(), layer);
+        }
+        return layer;
+    }
+
+    Subtree write(Lease lease, CopyPlacement placement, DeletionLayer layer) {
+        FileRef written = store.writeManifest(lease, placement, layer.encode()).ref();
+        layers.put(written, layer);
+        return new Subtree(written, 0, -layer.rows(), 0);
+    }
+
+    FileWriter create(Lease lease, CopyPlacement placement) {
+        return store.create(lease, placement);
+    }
+
+    /** A depth-first walk, whose memory does not grow with the table's files. Its entries are those of the rows that live. */
     public final class Cursor {
         private final Deque<ManifestEntry> pending = new ArrayDeque<>();
 
+        private final Supplier<LiveRows> deletions;
+
         private Cursor(List<Subtree> roots) {
-            roots.forEach(root -> pending.add(new ManifestEntry(root, 0, Integer.MAX_VALUE, Map.of())));
+            deletions = Suppliers.memoize(() -> liveRows(roots));
+            roots.stream()
+                    .filter(root -> !root.isDeletions())
+                    .forEach(root -> pending.add(new ManifestEntry(root, 0, Integer.MAX_VALUE, Map.of())));
         }
 
         /** All the remaining files that pass the filter. */
@@ -82,7 +122,8 @@ public final class ManifestTree {
         }
 
         private Optional<ManifestEntry> next(Predicate<ManifestEntry> filter, Predicate<ManifestEntry> suffices) {
-            for (ManifestEntry entry = pending.poll(); entry != null; entry = pending.poll()) {
+            while (!pending.isEmpty()) {
+                ManifestEntry entry = deletions.get().applyTo(pending.remove());
                 if (!filter.test(entry)) {
                     continue;
                 }

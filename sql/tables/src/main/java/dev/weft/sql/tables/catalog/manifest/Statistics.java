@@ -26,13 +26,17 @@ public final class Statistics {
 
     /** @param filter absent if every file is read */
     public Statistics(ManifestTree manifestTree, List<Subtree> trees, Optional<Predicate<ManifestEntry>> filter) {
-        List<ManifestNode> roots =
-                trees.stream().map(root -> manifestTree.read(root.ref())).toList();
+        List<ManifestNode> roots = trees.stream()
+                .filter(root -> !root.isDeletions())
+                .map(root -> manifestTree.read(root.ref()))
+                .toList();
+        LiveRows deletions = manifestTree.liveRows(trees);
         Deque<ManifestEntry> pending = new ArrayDeque<>();
         roots.forEach(root -> pending.addAll(root.entries()));
         List<ManifestEntry> matching = new ArrayList<>();
         int budget = filter.isPresent() ? MANIFESTS_MAX : 0;
-        for (ManifestEntry entry = pending.poll(); entry != null; entry = pending.poll()) {
+        while (!pending.isEmpty()) {
+            ManifestEntry entry = deletions.applyTo(pending.remove());
             if (filter.isPresent() && !filter.get().test(entry)) {
                 continue;
             }
@@ -42,7 +46,18 @@ public final class Statistics {
                 matching.add(entry);
             }
         }
-        rows = matching.stream().mapToLong(entry -> entry.tree().rows()).sum();
+        // A manifest that was not read is taken to have lost the table's share of its rows.
+        double live = (double) trees.stream().mapToLong(Subtree::rows).sum()
+                / Math.max(
+                        1,
+                        trees.stream()
+                                .mapToLong(root -> Math.max(0, root.rows()))
+                                .sum());
+        rows = filter.isEmpty()
+                ? trees.stream().mapToLong(Subtree::rows).sum()
+                : Math.round(matching.stream()
+                        .mapToDouble(entry -> entry.tree().rows() * (entry.ref().manifest() ? live : 1))
+                        .sum());
         columns = matching.isEmpty() ? Map.of() : ManifestEntry.mergeColumns(matching);
         distinct =
                 DistinctCounts.union(roots.stream().map(ManifestNode::distinct).toList());
@@ -61,7 +76,7 @@ public final class Statistics {
                 ? DoubleRange.from(type, SortKeys.decode(type, summary.min()), SortKeys.decode(type, summary.max()))
                 : Optional.empty();
         return ColumnStatistics.builder()
-                .setNullsFraction(Estimate.of((double) summary.nulls() / rows))
+                .setNullsFraction(Estimate.of((double) summary.nulls() / (summary.nulls() + summary.values())))
                 .setDataSize(type instanceof FixedWidthType ? Estimate.unknown() : Estimate.of(summary.bytes()))
                 .setRange(range)
                 .setDistinctValuesCount(distinctValues(field, type, summary, range))
@@ -77,7 +92,7 @@ public final class Statistics {
         if (sketched.isEmpty() || !ValueHash.supports(type)) {
             return Estimate.unknown();
         }
-        double count = Math.min(sketched.getAsLong(), summary.values());
+        double count = Math.min(sketched.getAsLong(), Math.min(summary.values(), rows));
         if (summary.bounded() && Arrays.equals(summary.min(), summary.max())) {
             count = 1;
         } else if (range.isPresent() && SortKeys.isWholeNumber(type)) {

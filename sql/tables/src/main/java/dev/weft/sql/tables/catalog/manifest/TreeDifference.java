@@ -2,15 +2,14 @@ package dev.weft.sql.tables.catalog.manifest;
 
 import dev.weft.store.FileRef;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,9 +17,9 @@ import java.util.stream.Stream;
  * memory grows with what was written between them, and not with the table.
  *
  * @param added the files that only the later version has
- * @param removed how many only the earlier one has
+ * @param removed those that only the earlier one has
  */
-public record TreeDifference(Set<FileRef> added, long removed) {
+public record TreeDifference(Collection<ManifestEntry> added, Collection<ManifestEntry> removed) {
     /** @param filter passes the files to compare, and the manifests above them */
     public static TreeDifference between(
             ManifestTree manifests, List<Subtree> earlier, List<Subtree> later, Predicate<ManifestEntry> filter) {
@@ -31,21 +30,18 @@ public record TreeDifference(Set<FileRef> added, long removed) {
             Side larger = before.largest() >= after.largest() ? before : after;
             larger.openUnlessShared(larger == before ? after : before);
         }
-        Set<FileRef> added = after.ownFiles().collect(Collectors.toCollection(HashSet::new));
-        long removed = 0;
-        for (Iterator<FileRef> files = before.ownFiles().iterator(); files.hasNext(); ) {
-            removed += added.remove(files.next()) ? 0 : 1;
-        }
-        return new TreeDifference(added, removed);
-    }
-
-    public boolean isEmpty() {
-        return added.isEmpty() && removed == 0;
+        Map<FileRef, ManifestEntry> added = new HashMap<>();
+        after.ownFiles().forEach(file -> added.put(file.ref(), file));
+        List<ManifestEntry> removed = before.ownFiles()
+                .filter(file -> added.remove(file.ref()) == null)
+                .toList();
+        return new TreeDifference(added.values(), removed);
     }
 
     private static final class Side {
         private final ManifestTree manifests;
         private final Predicate<ManifestEntry> filter;
+        private final LiveRows deletions;
         private final NavigableSet<Subtree> unopened = new TreeSet<>(Comparator.comparingLong(Subtree::files)
                 .thenComparing(tree -> tree.ref().toString()));
         private final List<FileRef> opened = new ArrayList<>();
@@ -53,7 +49,8 @@ public record TreeDifference(Set<FileRef> added, long removed) {
         Side(ManifestTree manifests, List<Subtree> roots, Predicate<ManifestEntry> filter) {
             this.manifests = manifests;
             this.filter = filter;
-            unopened.addAll(roots);
+            this.deletions = manifests.liveRows(roots);
+            roots.stream().filter(root -> !root.isDeletions()).forEach(unopened::add);
         }
 
         long largest() {
@@ -71,11 +68,11 @@ public record TreeDifference(Set<FileRef> added, long removed) {
         }
 
         /** The files that the opened manifests list themselves. */
-        Stream<FileRef> ownFiles() {
+        Stream<ManifestEntry> ownFiles() {
             return opened.stream()
                     .flatMap(this::entries)
-                    .map(ManifestEntry::ref)
-                    .filter(ref -> !ref.manifest());
+                    .filter(entry -> !entry.ref().manifest())
+                    .map(deletions::applyTo);
         }
 
         private Stream<ManifestEntry> entries(FileRef manifest) {

@@ -1,12 +1,15 @@
 package dev.weft.sql.tables.catalog.manifest;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
+import dev.weft.sql.tables.catalog.manifest.DeletionLayer.Line;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import java.math.RoundingMode;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +22,11 @@ public final class TreeWriter {
     static final int FANOUT = 512;
     /** Roots of about the same size are merged when there are this many, so each entry is rewritten only a few times. */
     private static final int ROOTS_PER_TIER = 8;
+
+    /** How many bytes of bitmaps a root of deleted rows holds itself, and how many a writer sends to the gateway. */
+    private static final long LAYER_BYTES_MAX = 4 << 20;
+
+    private static final long SENT_BYTES_MAX = 64 << 10;
 
     private final ManifestTree manifestTree;
     private final Lease lease;
@@ -58,7 +66,27 @@ public final class TreeWriter {
                 .toList();
     }
 
-    public DistinctCounts distinctIn(List<Subtree> roots) {
+    /** A writer's deleted rows, in a form that is small enough to send. */
+    public Map<FileRef, DeletedRows> packed(Map<FileRef, DeletedRows> rows) {
+        return packed(rows, SENT_BYTES_MAX);
+    }
+
+    /** Packs lie with the table's manifests, so that no nodes can lose which rows of a file live unless they lose those too. */
+    private Map<FileRef, DeletedRows> packed(Map<FileRef, DeletedRows> rows, long inlineBytesMax) {
+        return DeletedRows.packed(rows, inlineBytesMax, () -> manifestTree.create(lease, placement));
+    }
+
+    /** Writes a root that lists deleted rows, of which there is at least one. */
+    Subtree layer(Map<FileRef, Line> lines) {
+        Map<FileRef, DeletedRows> joined =
+                new HashMap<>(Maps.transformValues(lines, line -> line.rows().joined()));
+        Map<FileRef, Line> written = new HashMap<>();
+        packed(joined, LAYER_BYTES_MAX)
+                .forEach((file, rows) -> written.put(file, lines.get(file).with(rows)));
+        return manifestTree.write(lease, placement, new DeletionLayer(written));
+    }
+
+    private DistinctCounts distinctIn(List<Subtree> roots) {
         return DistinctCounts.union(roots.stream()
                 .map(root -> manifestTree.read(root.ref()).distinct())
                 .toList());
@@ -69,21 +97,34 @@ public final class TreeWriter {
         return tiers.values().stream()
                 .filter(tier -> tier.size() >= ROOTS_PER_TIER)
                 .max(Comparator.comparingInt(List::size))
-                .map(parts -> new Merger(
-                        parts,
-                        build(
-                                parts.stream()
-                                        .flatMap(part -> manifestTree.read(part.ref()).entries().stream())
-                                        .toList(),
-                                distinctIn(parts))));
+                .map(parts -> new Merger(parts, joined(parts)));
+    }
+
+    private Subtree joined(List<Subtree> parts) {
+        if (parts.getFirst().isDeletions()) {
+            return layer(manifestTree.liveRows(parts).lines());
+        }
+        return build(
+                parts.stream()
+                        .flatMap(part -> manifestTree.read(part.ref()).entries().stream())
+                        .toList(),
+                distinctIn(parts));
     }
 
     /**
      * Removes some files, or whole manifests, from a tree, by rewriting the manifests above them. The result is empty if no file remains.
+     * A root of deleted rows loses those of the files.
      *
      * @param filter passes at least those files, and saves reading the rest of the tree
      */
     public Optional<Subtree> without(Subtree root, Predicate<FileRef> files, Predicate<ManifestEntry> filter) {
+        if (root.isDeletions()) {
+            Map<FileRef, Line> lines = manifestTree.readLayer(root).lines();
+            Map<FileRef, Line> kept = Maps.filterKeys(lines, file -> !files.test(file));
+            return kept.size() == lines.size()
+                    ? Optional.of(root)
+                    : Optional.of(kept).filter(some -> !some.isEmpty()).map(this::layer);
+        }
         return without(new ManifestEntry(root, 0, 0, Map.of()), files, filter).map(ManifestEntry::tree);
     }
 
@@ -109,7 +150,12 @@ public final class TreeWriter {
         return manifestTree.write(lease, placement, new ManifestNode(List.copyOf(entries), distinct));
     }
 
+    /** Roots of deleted rows have tiers of their own, below zero. */
     private static int tier(Subtree root) {
-        return LongMath.log2(root.files(), RoundingMode.DOWN) / Integer.numberOfTrailingZeros(ROOTS_PER_TIER);
+        return root.isDeletions() ? -1 - tier(-root.rows()) : tier(root.files());
+    }
+
+    private static int tier(long size) {
+        return LongMath.log2(size, RoundingMode.DOWN) / Integer.numberOfTrailingZeros(ROOTS_PER_TIER);
     }
 }

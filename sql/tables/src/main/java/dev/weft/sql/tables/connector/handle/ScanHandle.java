@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param predicate only saves work; the engine applies it again
  * @param fields the fields that it reads, once they are known
  * @param wholeFiles the files that it leaves unread, since the manifests answer for them
+ * @param target whether it finds the rows that its statement changes
  */
 public record ScanHandle(
         SchemaTableName name,
@@ -32,7 +33,8 @@ public record ScanHandle(
         Optional<String> provider,
         TupleDomain<WeftColumn> predicate,
         Optional<Set<String>> fields,
-        Optional<WholeFiles> wholeFiles)
+        Optional<WholeFiles> wholeFiles,
+        boolean target)
         implements ConnectorTableHandle {
 
     /**
@@ -42,15 +44,19 @@ public record ScanHandle(
     private static final int STUB_WORK_DIVISOR = 8;
 
     public ScanHandle where(TupleDomain<WeftColumn> narrower) {
-        return new ScanHandle(name, version, provider, narrower, fields, wholeFiles);
+        return new ScanHandle(name, version, provider, narrower, fields, wholeFiles, target);
     }
 
     public ScanHandle reading(Set<String> wanted) {
-        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), wholeFiles);
+        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), wholeFiles, target);
     }
 
     public ScanHandle without(WholeFiles unread) {
-        return new ScanHandle(name, version, provider, predicate, fields, Optional.of(unread));
+        return new ScanHandle(name, version, provider, predicate, fields, Optional.of(unread), target);
+    }
+
+    public ScanHandle asTarget() {
+        return new ScanHandle(name, version, provider, predicate, fields, wholeFiles, true);
     }
 
     /** Whether the scan asks for rows by their keys. */
@@ -93,7 +99,7 @@ public record ScanHandle(
     }
 
     /** Passes the files that may hold rows of the scan, read or not, and the manifests above them. */
-    Predicate<ManifestEntry> matchingFiles(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
+    private Predicate<ManifestEntry> matchingFiles(TableVersion table, TupleDomain<ColumnHandle> joinKeys) {
         return new FileFilter(table.definition(), predicateWith(joinKeys));
     }
 

@@ -33,7 +33,9 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
     public record Figure(Kind kind, Optional<WeftColumn> column) {
         private boolean isKnownOf(ManifestEntry entry) {
             return column.isEmpty()
-                    || (entry.columns().get(column.get().field()) instanceof ColumnSummary summary && isIn(summary));
+                    || entry.exactColumn(column.get().field())
+                            .filter(this::isIn)
+                            .isPresent();
         }
 
         private boolean isIn(ColumnSummary summary) {
@@ -77,6 +79,7 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
     /** Whether an entry is such a file, or a manifest that speaks for all the files below it. */
     public boolean includes(ManifestEntry entry) {
         return !condition.isNone()
+                && entry.knowsRows()
                 && figures.stream().allMatch(figure -> figure.isKnownOf(entry))
                 && condition.getDomains().orElseThrow().entrySet().stream()
                         .allMatch(wanted -> entry.columns().get(wanted.getKey().field())
@@ -97,7 +100,7 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
             ManifestEntry entry = entries.next();
             rows += entry.tree().rows();
             for (String field : fields) {
-                summaries.merge(field, Objects.requireNonNull(entry.columns().get(field)), ColumnSummary::merge);
+                summaries.merge(field, entry.exactColumn(field).orElseThrow(), ColumnSummary::merge);
             }
         }
         return rows == 0 ? Optional.empty() : Optional.of(totals(rows, summaries));

@@ -3,17 +3,14 @@ package dev.weft.sql.tables.connector.handle;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
-import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.store.Lease;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
 import io.trino.spi.connector.ConnectorMergeTableHandle;
 import io.trino.spi.connector.ConnectorOutputTableHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
-import io.trino.spi.predicate.TupleDomain;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /**
  * All that a writer on any node needs to know.
@@ -31,10 +28,6 @@ public record WriteHandle(
         implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle {
     public TableDefinition definition() {
         return table.current().definition();
-    }
-
-    public Predicate<ManifestEntry> scannedFiles() {
-        return scan.orElseThrow().matchingFiles(table.current(), TupleDomain.all());
     }
 
     @Override

@@ -9,22 +9,26 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
+import dev.weft.store.FileRef;
 import dev.weft.store.FreeRoomRule;
 import dev.weft.store.Store;
 import io.airlift.log.Logger;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** On the leading gateway, decides when each table's files are looked at: after it has changed, and again once it is at rest. */
+/** On the leading gateway, decides when each table's files are looked at: after it has changed, again once it is at rest, and hourly while it has deleted rows. */
 public final class BackgroundMerges implements AutoCloseable {
     private static final Logger LOG = Logger.get(BackgroundMerges.class);
     private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -77,7 +81,8 @@ public final class BackgroundMerges implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private record Look(long version, Urge urge) {}
+    /** @param hour changes only while the table has deleted rows, which grow old */
+    private record Look(long version, Urge urge, long hour) {}
 
     /** What is remembered of one table. Losing it costs one more look. */
     private final class Watch {
@@ -85,7 +90,7 @@ public final class BackgroundMerges implements AutoCloseable {
         private Instant committedAt;
         private Deadline rest = Deadline.after(REST_MIN, node.clock());
         private Duration backoff = PAUSE;
-        private volatile Look settled = new Look(0, Urge.GROWING);
+        private volatile Look settled = new Look(0, Urge.GROWING, 0);
         private volatile Deadline next = Deadline.after(Duration.ZERO, node.clock());
         private volatile boolean busy;
 
@@ -106,7 +111,10 @@ public final class BackgroundMerges implements AutoCloseable {
                 version = current.number();
                 committedAt = current.committedAt();
             }
-            var look = new Look(current.number(), rest.passed() ? Urge.AT_REST : Urge.GROWING);
+            long hour = current.roots().stream().anyMatch(Subtree::isDeletions)
+                    ? Duration.ofNanos(node.clock().nanos()).toHours()
+                    : 0;
+            var look = new Look(current.number(), rest.passed() ? Urge.AT_REST : Urge.GROWING, hour);
             // What one statement wrote is spread over the nodes as it should be.
             boolean loadedAtOnce = current.number() == table.definedAt();
             if (!busy && !loadedAtOnce && !look.equals(settled) && next.passed() && !expiry.isHeld(table)) {
@@ -121,17 +129,20 @@ public final class BackgroundMerges implements AutoCloseable {
             }
         }
 
-        /** Runs a round for each slice of the table, and returns how long to wait before the next look. */
+        /** Runs a round for each slice of the table and one to fold deletions, and returns how long to wait before the next look. */
         private Duration look(SchemaTableName name, Table table, Look look) {
             long start = node.clock().nanos();
             try {
                 List<MergePlanner.Slice> slices = merger.slices(table);
-                if (!slices.isEmpty() && !roomy.get()) {
+                Set<FileRef> worn = merger.dueForFolding(table);
+                if (!(slices.isEmpty() && worn.isEmpty()) && !roomy.get()) {
                     return PAUSE;
                 }
-                List<TableMerger.Round> rounds = slices.stream()
-                        .map(slice -> merger.round(name, table, look.urge(), slice::has))
-                        .toList();
+                List<TableMerger.Round> rounds = new ArrayList<>();
+                slices.forEach(slice -> rounds.add(merger.round(name, table, look.urge(), slice::has)));
+                if (!worn.isEmpty()) {
+                    rounds.add(merger.fold(name, table, worn));
+                }
                 rounds.stream()
                         .flatMap(round -> round.failure().stream())
                         .findFirst()

@@ -4,9 +4,11 @@ import com.google.common.collect.Comparators;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
+import dev.weft.sql.tables.catalog.manifest.LiveRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
+import dev.weft.store.FileRef;
 import io.airlift.slice.XxHash64;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +16,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Finds the steps that a table is due. A table with more small files than fit in memory is planned in slices, each of whole chains. */
@@ -48,8 +52,9 @@ final class MergePlanner {
         }
     }
 
-    List<Slice> slices(TableVersion table) {
-        int count = (int) Math.ceilDiv(2 * manifests.unfinished(table.roots()), filesMax);
+    /** @param more how many small files may be added before the slices are planned */
+    List<Slice> slices(TableVersion table, int more) {
+        int count = (int) Math.ceilDiv(2 * (manifests.unfinished(table.roots()) + more), filesMax);
         return IntStream.range(0, count)
                 .mapToObj(index -> new Slice(index, count))
                 .toList();
@@ -82,6 +87,22 @@ final class MergePlanner {
             return steps.stream().filter(MergeStep::deals).toList();
         }
         return urge == Urge.ASKED || isWorthwhile(steps) ? steps : List.of();
+    }
+
+    /** The files of a table that have deleted rows, and pass a test. */
+    Set<FileRef> worn(TableVersion table, Predicate<LiveRows.Worn> test) {
+        return manifests.liveRows(table.roots()).files().stream()
+                .filter(test)
+                .map(LiveRows.Worn::file)
+                .collect(Collectors.toSet());
+    }
+
+    /** A step for each of these files that the table still has, which leaves out its deleted rows. */
+    List<MergeStep> folds(TableVersion table, Set<FileRef> files) {
+        return manifests.files(table.roots()).stream(entry -> entry.ref().manifest() || files.contains(entry.ref()))
+                .limit(Math.min(files.size(), filesMax))
+                .map(entry -> new MergeStep(List.of(UnfinishedFile.of(entry, table.definition())), false))
+                .toList();
     }
 
     private static boolean isWorthwhile(List<MergeStep> steps) {

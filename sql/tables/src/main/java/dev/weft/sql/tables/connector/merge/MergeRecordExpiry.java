@@ -38,7 +38,7 @@ final class MergeRecordExpiry {
         this.changes = changes;
     }
 
-    /** Whether a long statement keeps the table's records. Further merges would pile up more, and might all be undone. */
+    /** Whether a long statement keeps the table's records. Further merges would pile up more. */
     boolean isHeld(Relation.Table table) {
         return held.contains(table.id());
     }

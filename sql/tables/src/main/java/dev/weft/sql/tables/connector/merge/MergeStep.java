@@ -1,12 +1,12 @@
 package dev.weft.sql.tables.connector.merge;
 
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.FileChanges.FileRows;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
-import dev.weft.store.FileRef;
 import java.util.List;
 
 /**
- * Neighbouring files of one chain, oldest first, that are rewritten together.
+ * Neighbouring files of one chain, oldest first, that are rewritten together. One file by itself is dealt, or only loses its deleted rows.
  *
  * @param deals whether their rows are dealt into buckets, and not just joined
  */
@@ -14,8 +14,12 @@ record MergeStep(List<UnfinishedFile> inputs, boolean deals) {
     /** The origin of the files that it writes. */
     FileOrigin origin() {
         FileOrigin oldest = inputs.getFirst().origin();
-        int writes = inputs.stream().mapToInt(UnfinishedFile::writes).max().orElseThrow() + 1;
+        int writes = inputs.stream().mapToInt(UnfinishedFile::writes).max().orElseThrow() + (folds() ? 0 : 1);
         return oldest.as(deals ? FileOrigin.Kind.DEALT : oldest.kind()).written(writes);
+    }
+
+    boolean folds() {
+        return !deals && inputs.size() == 1;
     }
 
     long bytes() {
@@ -26,8 +30,10 @@ record MergeStep(List<UnfinishedFile> inputs, boolean deals) {
         return inputs.stream().mapToLong(UnfinishedFile::rows).sum();
     }
 
-    List<FileRef> files() {
-        return inputs.stream().map(UnfinishedFile::ref).toList();
+    List<FileRows> files() {
+        return inputs.stream()
+                .map(file -> new FileRows(file.ref(), file.deleted()))
+                .toList();
     }
 
     /** The average size in memory of a row of the file that has the widest. */

@@ -11,6 +11,7 @@ import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.FileChanges.FileRows;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
@@ -44,7 +45,7 @@ final class MergeWorkers implements AutoCloseable {
             String name,
             Relation.Table table,
             Lease lease,
-            List<FileRef> files,
+            List<FileRows> files,
             long rowBytes,
             FileOrigin origin) {}
 
@@ -86,7 +87,7 @@ final class MergeWorkers implements AutoCloseable {
     FileChanges run(SchemaTableName name, Relation.Table table, Lease lease, MergeStep step) {
         var order = new Order(
                 name.getSchemaName(), name.getTableName(), table, lease, step.files(), step.rowBytes(), step.origin());
-        return step.checked(send(order, workerFor(order.files().getLast())));
+        return step.checked(send(order, workerFor(order.files().getLast().file())));
     }
 
     private FileChanges send(Order order, Member worker) {

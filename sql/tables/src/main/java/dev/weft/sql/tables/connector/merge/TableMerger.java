@@ -9,13 +9,16 @@ import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableRules;
+import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
 import dev.weft.sql.tables.connector.write.Sinks;
+import dev.weft.store.FileRef;
 import dev.weft.store.LostFileException;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -24,6 +27,7 @@ import dev.weft.store.StoreException;
 import dev.weft.store.UnreadableFileException;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +38,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** Merges a table's small files in rounds. A round is a bounded number of steps that run side by side, and one commit. */
+/** Merges a table's small files, and folds deletions into its files, in rounds. A round is a bounded number of steps that run side by side, and one commit. */
 public final class TableMerger implements AutoCloseable {
     private static final int ROUND_STEPS_MAX = 256;
     private static final int ROUND_OUTPUTS_MAX = 1024;
@@ -66,19 +71,23 @@ public final class TableMerger implements AutoCloseable {
     /** @param failure why a step could not be carried out. One that merely lost a file to a user's statement has not failed */
     record Round(int planned, long filesRead, long filesWritten, Optional<ClusterException> failure) {}
 
-    /** Merges the small files that a table had when a statement saw it, and returns how many files it read and wrote. */
+    /** Folds the deletions and merges the small files that a table had when a statement saw it, and returns how many files it read and wrote. */
     public Map<String, Long> optimize(SchemaTableName name, Table seen) {
         long read = 0;
         long written = 0;
         Predicate<UnfinishedFile> old =
                 file -> file.origin().version() <= seen.current().number();
-        List<Predicate<UnfinishedFile>> parts = new ArrayList<>();
-        // Dealing comes first, since it adds to the buckets' chains.
-        parts.add(file -> file.origin().kind() != FileOrigin.Kind.DEALT);
-        slices(seen).forEach(slice -> parts.add(slice::has));
-        for (Predicate<UnfinishedFile> part : parts) {
+        Set<FileRef> worn = planner.worn(seen.current(), _ -> true);
+        List<Supplier<Round>> parts = new ArrayList<>();
+        // Folding and dealing come first, since they add to the buckets' chains.
+        parts.add(() -> fold(name, seen, worn));
+        parts.add(() ->
+                round(name, seen, Urge.ASKED, old.and(file -> file.origin().kind() != FileOrigin.Kind.DEALT)));
+        planner.slices(seen.current(), worn.size())
+                .forEach(slice -> parts.add(() -> round(name, seen, Urge.ASKED, old.and(slice::has))));
+        for (Supplier<Round> part : parts) {
             for (int vain = 0; vain < VAIN_ROUNDS_MAX; ) {
-                Round round = round(name, seen, Urge.ASKED, old.and(part));
+                Round round = part.get();
                 if (round.planned() == 0) {
                     break;
                 }
@@ -112,16 +121,30 @@ public final class TableMerger implements AutoCloseable {
     }
 
     List<MergePlanner.Slice> slices(Table table) {
-        return planner.slices(table.current());
+        return planner.slices(table.current(), 0);
+    }
+
+    /** The files in which it is time to fold deletions. */
+    Set<FileRef> dueForFolding(Table table) {
+        Instant now = Instant.now();
+        return planner.worn(table.current(), file -> Folding.isDue(file, now));
+    }
+
+    Round fold(SchemaTableName name, Table seen, Set<FileRef> files) {
+        return round(name, seen, table -> planner.folds(table, files));
+    }
+
+    Round round(SchemaTableName name, Table seen, Urge urge, Predicate<UnfinishedFile> among) {
+        return round(name, seen, table -> planner.steps(table, urge, among));
     }
 
     /** Plans and carries out one round, on the table as it is now. */
-    Round round(SchemaTableName name, Table seen, Urge urge, Predicate<UnfinishedFile> among) {
+    private Round round(SchemaTableName name, Table seen, Function<TableVersion, List<MergeStep>> plan) {
         try (PinnedSnapshot pin = store.pin()) {
             pin.keepOnly(Set.of(Tables.key(name)));
             Table table = TableRules.stillThere(pin.snapshot(), name, seen);
-            List<MergeStep> steps = firstOf(
-                    planner.steps(table.current(), urge, among), table.current().definition());
+            List<MergeStep> steps =
+                    firstOf(plan.apply(table.current()), table.current().definition());
             return steps.isEmpty() ? new Round(0, 0, 0, Optional.empty()) : run(name, table, steps);
         }
     }
@@ -137,7 +160,8 @@ public final class TableMerger implements AutoCloseable {
                     failures.add(e);
                 }
             });
-            List<FileChanges> merged = committer.merge(name, table, open.lease(), List.copyOf(done));
+            Predicate<ManifestEntry> among = steps.getFirst().folds() ? _ -> true : entry -> entry.unfinished() > 0;
+            List<FileChanges> merged = committer.merge(name, table, open.lease(), List.copyOf(done), among);
             return new Round(
                     steps.size(),
                     merged.stream().mapToLong(step -> step.removed().size()).sum(),
@@ -149,7 +173,7 @@ public final class TableMerger implements AutoCloseable {
         }
     }
 
-    /** As many steps as one round takes. Their results must fit in memory, and be committed before a user changes their files. */
+    /** As many steps as one round takes. Their results must fit in memory. */
     private List<MergeStep> firstOf(List<MergeStep> steps, TableDefinition definition) {
         long bytesLeft =
                 MergePolicy.STEP_BYTES_MAX * Math.max(1, workers.available().size());

@@ -2,6 +2,7 @@ package dev.weft.sql.tables.connector.merge;
 
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
+import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
@@ -13,9 +14,10 @@ import java.util.Arrays;
 /**
  * What the policy needs to know of a small file. It is far less than the file's entry, so many can be held at once.
  *
- * @param memoryBytes the size of its values when they are decoded
+ * @param rows how many live
+ * @param memoryBytes the size of their values when they are decoded
  */
-record UnfinishedFile(FileRef ref, Chain chain, FileOrigin origin, long rows, long memoryBytes) {
+record UnfinishedFile(FileRef ref, DeletedRows deleted, Chain chain, FileOrigin origin, long rows, long memoryBytes) {
     /** The files that may be joined with one another. */
     record Chain(long partition, FileOrigin.Kind kind, int bucket) {}
 
@@ -26,8 +28,14 @@ record UnfinishedFile(FileRef ref, Chain chain, FileOrigin origin, long rows, lo
         long memoryBytes = entry.columns().values().stream()
                 .mapToLong(ColumnSummary::bytes)
                 .sum();
+        long rows = entry.tree().rows();
         return new UnfinishedFile(
-                entry.ref(), chain, entry.origin(), entry.tree().rows(), memoryBytes);
+                entry.ref(),
+                entry.deleted(),
+                chain,
+                entry.origin(),
+                rows,
+                Math.round((double) memoryBytes * rows / entry.storedRows()));
     }
 
     /** Goes by the bounds if those are the partition's very values, since not every file has its partition's hash. */
@@ -47,7 +55,7 @@ record UnfinishedFile(FileRef ref, Chain chain, FileOrigin origin, long rows, lo
 
     /** About what it adds to a merged file. A tiny file is mostly footer. */
     long bytes() {
-        return Math.min(ref.size(), memoryBytes);
+        return Math.min(Math.round((double) ref.size() * rows / (rows + deleted.count())), memoryBytes);
     }
 
     long rowBytes() {

@@ -14,6 +14,7 @@ import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Statistics;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
+import dev.weft.sql.tables.connector.handle.ChangeReads;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WholeFiles;
@@ -135,7 +136,8 @@ abstract class ReadMetadata implements ConnectorMetadata {
                                 : Optional.empty(),
                         TupleDomain.all(),
                         Optional.empty(),
-                        Optional.empty()))
+                        Optional.empty(),
+                        false))
                 .orElse(null);
     }
 
@@ -234,9 +236,13 @@ abstract class ReadMetadata implements ConnectorMetadata {
         });
     }
 
-    /** Answers a {@link WholeFiles.Question}, or describes a scan as a {@link SmallScan} if it is one. */
+    /** Answers a {@link WholeFiles.Question}, notes what is {@link ChangeReads.Planned}, or describes a scan as a {@link SmallScan} if it is one. */
     @Override
     public Optional<Object> getInfo(ConnectorSession session, ConnectorTableHandle table) {
+        if (table instanceof ChangeReads.Planned plan) {
+            scope.changeReads().note(plan);
+            return Optional.empty();
+        }
         if (table instanceof WholeFiles.Question(ScanHandle scan)) {
             Stream<ManifestEntry> unread =
                     scan.unread(((ResolvedTable.Stored) nameResolver.source(scan)).version(), manifestTree);

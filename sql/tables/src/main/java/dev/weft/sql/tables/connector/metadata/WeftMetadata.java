@@ -26,6 +26,8 @@ import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
 import dev.weft.sql.tables.connector.write.Fragments;
+import dev.weft.sql.tables.connector.write.ScannedRows;
+import dev.weft.sql.tables.connector.write.Sinks;
 import dev.weft.sql.tables.connector.write.WriterRouting;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import io.airlift.slice.Slice;
@@ -59,7 +61,7 @@ public final class WeftMetadata extends DefiningMetadata {
             new WeftColumn(DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.field(), DataFileReader.ROW_ID.type());
 
     private final TableMerger merger;
-    private final SmallInserts smallInserts;
+    private final Sinks sinks;
     private final RunningChanges runningChanges;
 
     public WeftMetadata(
@@ -69,12 +71,12 @@ public final class WeftMetadata extends DefiningMetadata {
             ManifestTree manifestTree,
             TableCommitter committer,
             TableMerger merger,
-            SmallInserts smallInserts,
+            Sinks sinks,
             RunningChanges runningChanges,
             Access access) {
         super(scope, nameResolver, definitions, manifestTree, committer, access);
         this.merger = merger;
-        this.smallInserts = smallInserts;
+        this.sinks = sinks;
         this.runningChanges = runningChanges;
     }
 
@@ -158,8 +160,8 @@ public final class WeftMetadata extends DefiningMetadata {
                 write.table(),
                 TableOperation.INSERT,
                 write.lease(),
-                smallInserts.joined(write, Fragments.decode(fragments)),
-                _ -> false);
+                new SmallInserts(sinks).joined(write, Fragments.decode(fragments)),
+                List.of());
         return Optional.empty();
     }
 
@@ -191,7 +193,8 @@ public final class WeftMetadata extends DefiningMetadata {
             Map<Integer, Collection<ColumnHandle>> updatedColumns,
             RetryMode retries) {
         ResolvedTable.Stored stored = nameResolver.writable(table);
-        return beginWrite(stored.name(), stored.table(), TableOperation.CHANGE, Optional.of((ScanHandle) table));
+        return beginWrite(
+                stored.name(), stored.table(), TableOperation.CHANGE, Optional.of(((ScanHandle) table).asTarget()));
     }
 
     @Override
@@ -202,12 +205,12 @@ public final class WeftMetadata extends DefiningMetadata {
             Collection<Slice> fragments,
             Collection<ComputedStatistics> statistics) {
         WriteHandle write = (WriteHandle) handle;
+        // A DELETE has not read the files in which it removes every row.
         List<Subtree> unread = write.scan()
                 .orElseThrow()
                 .unread(write.table().current(), manifestTree)
                 .map(ManifestEntry::tree)
                 .toList();
-        // A DELETE has not read the files in which it removes every row.
         var dropped = new FileChanges(
                 List.of(),
                 DistinctCounts.NONE,
@@ -220,7 +223,7 @@ public final class WeftMetadata extends DefiningMetadata {
                 TableOperation.CHANGE,
                 write.lease(),
                 FileChanges.union(List.of(Fragments.decode(fragments), dropped)),
-                write.scannedFiles());
+                ScannedRows.of(sinks.store(), write, scope.changeReads()));
     }
 
     @Override
@@ -239,7 +242,7 @@ public final class WeftMetadata extends DefiningMetadata {
         executeDelete(session, table);
     }
 
-    /** The only table procedure is OPTIMIZE, which rewrites a table's small files as fewer and larger ones. */
+    /** The only table procedure is OPTIMIZE, which rewrites a table's small files as fewer and larger ones, and leaves out deleted rows. */
     @Override
     public Optional<ConnectorTableExecuteHandle> getTableHandleForExecute(
             ConnectorSession session,

@@ -1,6 +1,7 @@
 package dev.weft.sql.tables.connector.read;
 
 import com.google.common.collect.Maps;
+import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.store.FileRef;
@@ -17,7 +18,13 @@ import java.util.Map;
  * @param rowBytes the average size in memory of one of the file's rows, for each field that is wide
  */
 public record FileSplit(
-        FileRef file, long start, long length, long work, Map<String, Long> rowBytes, List<HostAddress> holders)
+        FileRef file,
+        DeletedRows deleted,
+        long start,
+        long length,
+        long work,
+        Map<String, Long> rowBytes,
+        List<HostAddress> holders)
         implements ConnectorSplit {
     /** The most work in a split, except in a scan so large that each core gets many splits. */
     static final long WORK_MAX = 16 << 20;
@@ -26,7 +33,7 @@ public record FileSplit(
     private static final long WIDE_BYTES = 64;
 
     static Map<String, Long> rowBytesOf(ManifestEntry file) {
-        long rows = Math.max(1, file.tree().rows());
+        long rows = Math.max(1, file.storedRows());
         return Map.copyOf(Maps.filterValues(
                 Maps.transformValues(file.columns(), column -> column.bytes() / rows), bytes -> bytes >= WIDE_BYTES));
     }
@@ -40,7 +47,7 @@ public record FileSplit(
     }
 
     FileSplit on(HostAddress node) {
-        return new FileSplit(file, start, length, work, rowBytes, List.of(node));
+        return new FileSplit(file, deleted, start, length, work, rowBytes, List.of(node));
     }
 
     @Override
@@ -55,6 +62,9 @@ public record FileSplit(
 
     @Override
     public long getRetainedSizeInBytes() {
-        return 256;
+        return 256
+                + deleted.bitmaps().stream()
+                        .mapToLong(blob -> blob.inline().map(String::length).orElse(64))
+                        .sum();
     }
 }

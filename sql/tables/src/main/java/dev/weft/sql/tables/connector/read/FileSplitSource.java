@@ -7,9 +7,11 @@ import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.store.FileRef;
 import io.trino.spi.HostAddress;
+import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorSplit;
 import io.trino.spi.connector.ConnectorSplitSource;
 import io.trino.spi.connector.DynamicFilterSnapshot;
+import io.trino.spi.predicate.TupleDomain;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,6 +30,9 @@ final class FileSplitSource implements ConnectorSplitSource {
     private static final long WORTH_WAITING_BYTES = 256 << 20;
 
     private static final long WAIT_MILLIS = 1000;
+
+    /** A MERGE that does not know its keys conflicts with every other change, so it waits for them whatever the table's size. */
+    private static final long TARGET_WAIT_MILLIS = 30_000;
 
     /** Before it places any split, a scan lists this many, to find out whether it is a light one. */
     private static final int SURVEYED_SPLITS_MAX = 8192;
@@ -45,6 +51,7 @@ final class FileSplitSource implements ConnectorSplitSource {
     private final SplitPlacer placer;
     private final SplitSizes sizes;
     private final Executor executor;
+    private final Consumer<TupleDomain<ColumnHandle>> keysKnown;
     private final Deque<FileSplit> ready = new ArrayDeque<>();
     private boolean surveyed;
     private volatile boolean finished;
@@ -57,7 +64,9 @@ final class FileSplitSource implements ConnectorSplitSource {
             Function<FileRef, List<HostAddress>> holders,
             SplitPlacer placer,
             SplitSizes sizes,
+            Consumer<TupleDomain<ColumnHandle>> keysKnown,
             Executor executor) {
+        this.keysKnown = keysKnown;
         this.scan = scan;
         this.share = share;
         this.version = version;
@@ -70,12 +79,16 @@ final class FileSplitSource implements ConnectorSplitSource {
 
     @Override
     public CompletableFuture<List<ConnectorSplit>> getNextBatch(int maxSize, DynamicFilterSnapshot joinKeys) {
+        keysKnown.accept(joinKeys.currentPredicate());
         return CompletableFuture.supplyAsync(
                 () -> nextBatch(maxSize, scan.files(version, joinKeys.currentPredicate())), executor);
     }
 
     @Override
     public long getRequestedDynamicFilterWaitTimeoutMillis() {
+        if (scan.target()) {
+            return TARGET_WAIT_MILLIS;
+        }
         return version.bytes() >= WORTH_WAITING_BYTES ? WAIT_MILLIS : 0;
     }
 
@@ -131,7 +144,8 @@ final class FileSplitSource implements ConnectorSplitSource {
         List<HostAddress> hosts = holders.apply(file);
         Map<String, Long> rowBytes = FileSplit.rowBytesOf(entry);
         for (long start = from; start < to; start += length) {
-            ready.add(new FileSplit(file, start, Math.min(length, to - start), work / pieces, rowBytes, hosts));
+            ready.add(new FileSplit(
+                    file, entry.deleted(), start, Math.min(length, to - start), work / pieces, rowBytes, hosts));
         }
     }
 }

@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Cuts scans into splits on the gateway, and reads the splits wherever they are sent. */
 public final class Scans implements ConnectorSplitManager, ConnectorPageSourceProvider {
@@ -101,6 +102,12 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
                                 .filter(Member::computes)
                                 .mapToInt(Member::cores)
                                 .sum()),
+                        scan.target()
+                                ? handleResolver
+                                        .scope(transaction, session)
+                                        .changeReads()
+                                        .beginTargetScan()
+                                : _ -> {},
                         executor);
             case ResolvedTable.Provided(var _, ProvidedTable.Distributed provided) ->
                 splits(
@@ -136,9 +143,10 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
         }
         if ((split instanceof LookupSplit lookup ? lookup.range() : split) instanceof FileSplit range) {
             List<FileColumn> inFile = columns.stream().map(WeftColumn::inFile).toList();
+            RoaringBitmap deleted = range.deleted().read(store);
             Optional<List<Page>> found = split instanceof LookupSplit
                             && range.length() == range.file().size()
-                    ? indexes.lookUp(range.file(), inFile, predicate)
+                    ? indexes.lookUp(range.file(), deleted, inFile, predicate)
                     : Optional.empty();
             if (found.isPresent()) {
                 return new FixedPageSource(found.get());
@@ -146,6 +154,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
             DataFileReader rows = new DataFileReader(
                     bytes,
                     range.file(),
+                    deleted,
                     range.start(),
                     range.length(),
                     inFile,

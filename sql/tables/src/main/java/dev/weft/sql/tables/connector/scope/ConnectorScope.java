@@ -15,6 +15,7 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.tables.catalog.WeftError;
+import dev.weft.sql.tables.connector.handle.ChangeReads;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
@@ -240,6 +241,11 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
             remembered.put(key, compute.get());
         }
         return (T) remembered.get(key);
+    }
+
+    /** A statement changes one table at most. */
+    public ChangeReads changeReads() {
+        return remember(ChangeReads.class, ChangeReads::new);
     }
 
     public synchronized Lease openLease(String purpose) {

@@ -42,7 +42,8 @@ public record TableListings(Catalog catalog, Store store, ManifestTree manifests
             new ColumnMetadata("row_count", BIGINT),
             new ColumnMetadata("bytes", BIGINT),
             new ColumnMetadata("nodes", new ArrayType(VARCHAR)),
-            new ColumnMetadata("writes", INTEGER));
+            new ColumnMetadata("writes", INTEGER),
+            new ColumnMetadata("deleted_rows", BIGINT));
 
     /** A table's history as a statement may read it. The query of a job goes on reading a version whose time is up. */
     TableHistory history(ConnectorScope scope, Relation.Table table) {
@@ -96,7 +97,8 @@ public record TableListings(Catalog catalog, Store store, ManifestTree manifests
                                 .map(Member::id)
                                 .sorted()
                                 .toList(),
-                        file.origin().writes()))
+                        file.origin().writes(),
+                        file.deleted().count()))
                 .toList();
     }
 }

@@ -4,48 +4,36 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
-import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
-import dev.weft.sql.tables.catalog.manifest.ManifestTree;
-import dev.weft.sql.tables.connector.handle.WeftColumn;
+import dev.weft.sql.tables.catalog.manifest.DeletedRows;
+import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.TreeWriter;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
-import dev.weft.sql.tables.parquet.FileColumn;
-import dev.weft.sql.tables.parquet.read.DataFileReader;
 import dev.weft.store.FileRef;
-import dev.weft.store.Store;
 import io.airlift.slice.Slice;
-import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RowBlock;
 import io.trino.spi.connector.ConnectorMergeSink;
-import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.MergePage;
-import io.trino.spi.connector.SourcePage;
-import io.trino.spi.predicate.TupleDomain;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Carries out DELETE, UPDATE and MERGE: each file that loses rows is replaced by a copy of its other rows, which takes its place in time. */
+/** Carries out DELETE, UPDATE and MERGE: it writes the new rows, and notes the positions of the old ones. */
 final class ChangeSink implements ConnectorMergeSink {
     private final WriteHandle write;
-    private final Store store;
-    private final ManifestTree manifests;
+    private final TreeWriter tree;
     private final Executor executor;
     private final TableSink sink;
     private final Map<Slice, RoaringBitmap> deleted = new HashMap<>();
 
-    ChangeSink(WriteHandle write, Store store, ManifestTree manifests, Executor executor, TableSink sink) {
+    ChangeSink(WriteHandle write, TreeWriter tree, Executor executor, TableSink sink) {
         this.write = write;
-        this.store = store;
-        this.manifests = manifests;
+        this.tree = tree;
         this.executor = executor;
         this.sink = sink;
     }
@@ -74,17 +62,13 @@ final class ChangeSink implements ConnectorMergeSink {
     public CompletableFuture<Collection<Slice>> finish() {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    List<FileRef> removed = new ArrayList<>();
-                    ManifestTree.Cursor files =
-                            manifests.files(write.table().current().roots());
-                    Predicate<ManifestEntry> changed = write.scannedFiles()
-                            .and(entry -> entry.ref().manifest() || deleted.containsKey(nameOf(entry)));
-                    while (!deleted.isEmpty()) {
-                        ManifestEntry file = files.next(changed).orElseThrow();
-                        copySurvivors(file, deleted.remove(nameOf(file)));
-                        removed.add(file.ref());
-                    }
-                    return Fragments.encode(sink.finishFiles(removed));
+                    Map<FileRef, DeletedRows> rows = new HashMap<>();
+                    deleted.forEach((file, positions) ->
+                            rows.put(FileRef.parse(file.toStringUtf8()), DeletedRows.of(positions)));
+                    FileChanges old = FileChanges.deleting(tree.packed(rows).entrySet().stream()
+                            .map(file -> new FileChanges.FileRows(file.getKey(), file.getValue()))
+                            .toList());
+                    return Fragments.encode(FileChanges.union(List.of(sink.finishFiles(List.of()), old)));
                 },
                 executor);
     }
@@ -92,33 +76,5 @@ final class ChangeSink implements ConnectorMergeSink {
     @Override
     public void abort() {
         sink.abort();
-    }
-
-    private static Slice nameOf(ManifestEntry file) {
-        return Slices.utf8Slice(file.ref().toString());
-    }
-
-    private void copySurvivors(ManifestEntry entry, RoaringBitmap deletedRows) {
-        if (deletedRows.getLongCardinality() == entry.tree().rows()) {
-            return;
-        }
-        FileRef file = entry.ref();
-        List<FileColumn> columns =
-                write.columns().stream().map(WeftColumn::inFile).toList();
-        try (var reader = new DataFileReader(
-                store::read, file, 0, file.size(), columns, 0, TupleDomain.all(), MemoryContext.NO_LIMIT)) {
-            int rowsBefore = 0;
-            for (SourcePage page = reader.getNextSourcePage(); page != null; page = reader.getNextSourcePage()) {
-                int first = rowsBefore;
-                int[] survivors = IntStream.range(0, page.getPositionCount())
-                        .filter(row -> !deletedRows.contains(first + row))
-                        .toArray();
-                rowsBefore += page.getPositionCount();
-                if (survivors.length > 0) {
-                    sink.copy(page.getPage().getPositions(survivors, 0, survivors.length), entry.origin());
-                }
-            }
-        }
-        sink.endFiles();
     }
 }

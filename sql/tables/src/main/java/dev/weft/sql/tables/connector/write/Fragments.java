@@ -17,9 +17,9 @@ import java.util.stream.Stream;
 /** Encodes the messages, which Trino calls fragments, in which writers tell the gateway of their files. */
 public final class Fragments {
     private static final int FILES_PER_FRAGMENT = 256;
-    private static final int REMOVALS_PER_FRAGMENT = 16_384;
+    private static final int DELETIONS_PER_FRAGMENT = 4096;
 
-    /** Decoded, they take about twice as much again. A removed file is some 40 bytes. */
+    /** Decoded, they take about twice as much again. A file that loses rows is some 150 bytes. */
     private static final long BYTES_MAX = Runtime.getRuntime().maxMemory() / 12;
 
     private Fragments() {}
@@ -27,9 +27,9 @@ public final class Fragments {
     static Collection<Slice> encode(FileChanges changes) {
         Stream<FileChanges> added = Lists.partition(changes.added(), FILES_PER_FRAGMENT).stream()
                 .map(files -> new FileChanges(files, DistinctCounts.NONE, List.of()));
-        Stream<FileChanges> removed = Lists.partition(changes.removed(), REMOVALS_PER_FRAGMENT).stream()
-                .map(files -> new FileChanges(List.of(), DistinctCounts.NONE, files));
-        return Streams.concat(added, removed, Stream.of(new FileChanges(List.of(), changes.distinct(), List.of())))
+        Stream<FileChanges> deleted = Lists.partition(changes.deleted(), DELETIONS_PER_FRAGMENT).stream()
+                .map(FileChanges::deleting);
+        return Streams.concat(added, deleted, Stream.of(new FileChanges(List.of(), changes.distinct(), List.of())))
                 .map(part -> Slices.wrappedBuffer(Json.toBytes(part)))
                 .toList();
     }

@@ -1,9 +1,12 @@
 package dev.weft.sql.tables.connector.write;
 
+import static io.trino.spi.type.BigintType.BIGINT;
+
 import dev.weft.sql.tables.catalog.manifest.ColumnSummarizer;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
+import dev.weft.sql.tables.catalog.manifest.RowMoves;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.parquet.write.DataFileWriter;
@@ -15,6 +18,9 @@ import io.trino.spi.block.Block;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The rows of one partition that are on their way into a file. A Parquet writer takes much memory, so there
@@ -32,15 +38,18 @@ final class PendingFile implements AutoCloseable {
     private final DataFileWriter.Destination destination;
     private final List<ColumnSummarizer> summaries;
     private final PageBuilder batch;
+    private final Optional<RowMoves.Recorder> moves;
     private DataFileWriter writer;
     private int firstBucket = Integer.MAX_VALUE;
     private int lastBucket;
     private long rows;
     private long heapBytes;
 
+    /** @param traced whether its pages end in one more channel, which has each row's {@link RowMoves#source} */
     PendingFile(
             List<WeftColumn> columns,
             boolean forLookups,
+            boolean traced,
             FileOrigin origin,
             Map<String, HyperLogLog> distinct,
             DataFileWriter.Destination destination) {
@@ -51,7 +60,13 @@ final class PendingFile implements AutoCloseable {
         this.summaries = columns.stream()
                 .map(column -> new ColumnSummarizer(column.type(), distinct.get(column.field())))
                 .toList();
-        this.batch = new PageBuilder(8, columns.stream().map(WeftColumn::type).toList());
+        this.moves = traced ? Optional.of(new RowMoves.Recorder()) : Optional.empty();
+        this.batch = new PageBuilder(
+                8,
+                Stream.concat(
+                                columns.stream().map(WeftColumn::type),
+                                moves.stream().map(_ -> BIGINT))
+                        .toList());
     }
 
     /** Notes that one of its rows belongs to this bucket. */
@@ -71,12 +86,14 @@ final class PendingFile implements AutoCloseable {
                 append(page, positions[index]);
             }
         }
-        heapBytes = batch.getRetainedSizeInBytes() + (writer == null ? 0 : writer.heapBytes());
+        heapBytes = batch.getRetainedSizeInBytes()
+                + (writer == null ? 0 : writer.heapBytes())
+                + moves.map(RowMoves.Recorder::heapBytes).orElse(0L);
     }
 
     private void append(Page page, int position) {
         batch.declarePosition();
-        for (int channel = 0; channel < columns.size(); channel++) {
+        for (int channel = 0; channel < columns.size() + (moves.isPresent() ? 1 : 0); channel++) {
             Block block = page.getBlock(channel);
             batch.getBlockBuilder(channel)
                     .append(block.getUnderlyingValueBlock(), block.getUnderlyingValuePosition(position));
@@ -112,6 +129,10 @@ final class PendingFile implements AutoCloseable {
                 origin);
     }
 
+    Optional<RowMoves> movesTo(FileRef finished) {
+        return moves.map(recorder -> recorder.finish(finished));
+    }
+
     @Override
     public void close() {
         if (writer != null) {
@@ -130,7 +151,13 @@ final class PendingFile implements AutoCloseable {
         if (writer == null) {
             writer = new DataFileWriter(columns.stream().map(WeftColumn::inFile).toList(), forLookups, destination);
         }
-        writer.write(page);
+        writer.write(page.getColumns(IntStream.range(0, columns.size()).toArray()));
+        moves.ifPresent(recorder -> {
+            Block sources = page.getBlock(columns.size());
+            for (int row = 0; row < sources.getPositionCount(); row++) {
+                recorder.add(BIGINT.getLong(sources, row));
+            }
+        });
         for (int channel = 0; channel < columns.size(); channel++) {
             summaries.get(channel).add(page.getBlock(channel));
         }

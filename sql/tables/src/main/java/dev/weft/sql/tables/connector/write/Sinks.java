@@ -1,14 +1,21 @@
 package dev.weft.sql.tables.connector.write;
 
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
+import dev.weft.sql.tables.catalog.manifest.FileChanges.FileRows;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.RowMoves;
+import dev.weft.sql.tables.catalog.manifest.TreeWriter;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.LongArrayBlock;
+import io.trino.spi.block.RowBlock;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
 import io.trino.spi.connector.ConnectorMergeSink;
 import io.trino.spi.connector.ConnectorMergeTableHandle;
@@ -22,9 +29,12 @@ import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.BigintType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Makes the writers of this node. */
 public record Sinks(Store store, ManifestTree manifests, Executor executor, long heapBytesEach)
@@ -56,23 +66,28 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, long
             ConnectorMergeTableHandle handle,
             Optional<ConnectorTableCredentials> credentials,
             ConnectorPageSinkId id) {
-        return new ChangeSink((WriteHandle) handle, store, manifests, executor, sink((WriteHandle) handle));
+        WriteHandle write = (WriteHandle) handle;
+        return new ChangeSink(
+                write, new TreeWriter(manifests, write.lease(), write.table().id()), executor, sink(write));
     }
 
     /**
-     * Copies the rows of some files, in their order, into as few files as the layout allows.
+     * Copies the live rows of some files, in their order, into as few files as the layout allows.
      *
      * @param rowBytes the average size in memory of a row of the file that has the widest
      */
-    public FileChanges rewrite(WriteHandle write, List<FileRef> files, long rowBytes, FileOrigin origin) {
-        List<FileColumn> columns =
-                write.columns().stream().map(WeftColumn::inFile).toList();
+    public FileChanges rewrite(WriteHandle write, List<FileRows> files, long rowBytes, FileOrigin origin) {
+        List<FileColumn> columns = Stream.concat(
+                        write.columns().stream().map(WeftColumn::inFile), Stream.of(DataFileReader.ROW_ID))
+                .toList();
         TableSink sink = sink(write);
         try {
-            for (FileRef file : files) {
+            for (int input = 0; input < files.size(); input++) {
+                FileRef file = files.get(input).file();
                 try (var reader = new DataFileReader(
                         store::read,
                         file,
+                        files.get(input).rows().read(store),
                         0,
                         file.size(),
                         columns,
@@ -82,14 +97,26 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, long
                     for (SourcePage page = reader.getNextSourcePage();
                             page != null;
                             page = reader.getNextSourcePage()) {
-                        sink.copy(page.getPage(), origin);
+                        sink.copy(withSources(page.getPage(), input), origin);
                     }
                 }
             }
-            return sink.finishFiles(files);
+            return sink.finishFiles(files.stream().map(FileRows::file).toList());
         } finally {
             sink.abort();
         }
+    }
+
+    /** Turns the last channel from each row's id into its {@link RowMoves#source}. */
+    private static Page withSources(Page page, int input) {
+        Block[] blocks = new Block[page.getChannelCount()];
+        Arrays.setAll(blocks, page::getBlock);
+        Block positions =
+                RowBlock.getRowFieldsFromBlock(blocks[blocks.length - 1]).get(1);
+        long[] sources = new long[page.getPositionCount()];
+        Arrays.setAll(sources, row -> RowMoves.source(input, BigintType.BIGINT.getLong(positions, row)));
+        blocks[blocks.length - 1] = new LongArrayBlock(sources.length, Optional.empty(), sources);
+        return new Page(sources.length, blocks);
     }
 
     private TableSink sink(WriteHandle write) {

@@ -2,14 +2,17 @@ package dev.weft.sql.tables.connector.write;
 
 import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
 
+import com.google.common.collect.Streams;
 import dev.weft.sql.spi.table.RowSizes;
 import dev.weft.sql.tables.catalog.TableColumn;
 import dev.weft.sql.tables.catalog.TableOperation;
+import dev.weft.sql.tables.catalog.manifest.Blob;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.catalog.manifest.RowMoves;
 import dev.weft.sql.tables.catalog.manifest.TreeWriter;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
@@ -50,6 +53,9 @@ final class TableSink implements ConnectorPageSink {
     /** A table's small files gather on one copy group until the table has grown by this much. */
     private static final long SMALL_TABLE_BYTES = 64 << 20;
 
+    /** How many bytes a step of a merge sends to the gateway to say where its rows went. More go into a file. */
+    private static final long SENT_MOVES_BYTES_MAX = 16 << 10;
+
     private final WriteHandle write;
     private final Store store;
     private final Executor executor;
@@ -60,6 +66,7 @@ final class TableSink implements ConnectorPageSink {
     private final Map<String, HyperLogLog> distinct = new HashMap<>();
     private final Map<Slot, PendingFile> pending = new HashMap<>();
     private final WrittenFiles finished;
+    private final List<RowMoves> moves = new ArrayList<>();
     /** The first new rows, which wait until it is known whether they are few. */
     private final List<Page> held = new ArrayList<>();
 
@@ -152,7 +159,7 @@ final class TableSink implements ConnectorPageSink {
         }
     }
 
-    /** Writes rows that the table already holds, without judging them again. */
+    /** Writes rows that the table already holds, without judging them again. In a merge, the page ends in each row's {@link RowMoves#source}. */
     synchronized void copy(Page page, FileOrigin origin) {
         checkNotAborted();
         split(page, origin).forEach((slot, positions) -> {
@@ -173,11 +180,6 @@ final class TableSink implements ConnectorPageSink {
         }
     }
 
-    /** Makes the next rows begin new files. */
-    synchronized void endFiles() {
-        List.copyOf(pending.keySet()).forEach(slot -> finishFile(slot, false));
-    }
-
     @Override
     public CompletableFuture<Collection<Slice>> finish() {
         return CompletableFuture.supplyAsync(() -> Fragments.encode(finishFiles(List.of())), executor);
@@ -185,9 +187,19 @@ final class TableSink implements ConnectorPageSink {
 
     synchronized FileChanges finishFiles(List<FileRef> removed) {
         writeHeld();
-        endFiles();
+        List.copyOf(pending.keySet()).forEach(slot -> finishFile(slot, false));
         List<ManifestEntry> added = finished.finish();
-        return new FileChanges(added, added.isEmpty() ? DistinctCounts.NONE : DistinctCounts.of(distinct), removed);
+        List<Blob> runs = Blob.packed(
+                moves.stream().map(RowMoves::runs).toList(),
+                SENT_MOVES_BYTES_MAX,
+                () -> store.create(write.lease(), CopyPlacement.table()));
+        return new FileChanges(
+                added,
+                added.isEmpty() ? DistinctCounts.NONE : DistinctCounts.of(distinct),
+                removed,
+                List.of(),
+                Streams.zip(moves.stream().map(RowMoves::output), runs.stream(), RowMoves::new)
+                        .toList());
     }
 
     @Override
@@ -236,6 +248,7 @@ final class TableSink implements ConnectorPageSink {
                         _ -> new PendingFile(
                                 write.columns(),
                                 !write.definition().bucketedBy().isEmpty(),
+                                write.operation() == TableOperation.OPTIMIZE,
                                 origin,
                                 distinct,
                                 bytes -> store.create(write.lease(), placement(slot, bytes))))
@@ -269,6 +282,7 @@ final class TableSink implements ConnectorPageSink {
             heapBytes -= file.heapBytes();
             ManifestEntry entry = file.finish(full);
             finished.add(entry);
+            file.movesTo(entry.ref()).ifPresent(moves::add);
             finishedBytes += entry.tree().bytes();
         }
     }

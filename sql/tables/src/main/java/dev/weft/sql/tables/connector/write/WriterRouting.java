@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides which writer gets which rows, so that a partition or a bucket is not scattered over many small files, and a
- * file is rewritten by one writer only. Rows of a table with no layout are written where they are produced.
+ * file loses its rows through one writer only. Rows of a table with no layout are written where they are produced.
  *
  * @param partitionColumns how many of the routing columns, from the first, are partition columns
  * @param bucketColumns the positions of the bucket columns among them

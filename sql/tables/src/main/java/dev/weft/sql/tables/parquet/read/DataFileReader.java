@@ -48,6 +48,7 @@ import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.io.PrimitiveColumnIO;
 import org.apache.parquet.schema.MessageType;
 import org.joda.time.DateTimeZone;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the row groups that start in a range of one Parquet file. A column is decoded only if it is asked for. */
 public final class DataFileReader implements ConnectorPageSource {
@@ -81,6 +82,7 @@ public final class DataFileReader implements ConnectorPageSource {
     private final List<Function<SourcePage, Block>> outputs = new ArrayList<>();
     private final List<VectorColumn> vectors = new ArrayList<>();
     private final MemoryContext accounting;
+    private final RoaringBitmap deleted;
     private final ParquetDataSource source;
     private final ParquetMetadata footer;
     private final ParquetReader reader;
@@ -94,12 +96,14 @@ public final class DataFileReader implements ConnectorPageSource {
     }
 
     /**
+     * @param deleted the positions of the rows to leave out
      * @param rowBytes the average size in memory of these columns of a row, vectors aside, or 0 if it is not known
      * @param predicate is keyed by field; row groups that cannot satisfy it are skipped
      */
     public DataFileReader(
             Bytes bytes,
             FileRef file,
+            RoaringBitmap deleted,
             long start,
             long length,
             List<FileColumn> columns,
@@ -107,6 +111,7 @@ public final class DataFileReader implements ConnectorPageSource {
             TupleDomain<String> predicate,
             MemoryContext accounting) {
         this.accounting = accounting;
+        this.deleted = deleted;
         source = new StoreSource(bytes, file);
         try {
             footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
@@ -285,14 +290,16 @@ public final class DataFileReader implements ConnectorPageSource {
     @Override
     public SourcePage getNextSourcePage() {
         try {
-            SourcePage page = finished ? null : reader.nextPage();
-            if (page == null) {
-                close();
-                return null;
+            while (!finished && reader.nextPage() instanceof SourcePage stored) {
+                accounting.setBytes(memory.getBytes() + ofWindows(PageWindow::heapBytes));
+                SourcePage page = LivePage.of(stored, reader.lastBatchStartRow(), deleted);
+                if (page.getPositionCount() > 0) {
+                    completedRows += page.getPositionCount();
+                    return new MappedPage(page, outputs);
+                }
             }
-            accounting.setBytes(memory.getBytes() + ofWindows(PageWindow::heapBytes));
-            completedRows += page.getPositionCount();
-            return new MappedPage(page, outputs);
+            close();
+            return null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

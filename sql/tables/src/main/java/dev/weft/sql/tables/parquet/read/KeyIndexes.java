@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.apache.parquet.schema.MessageType;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Indexes of the small files in which keys are looked up often. One holds a hash of each row's key and the places of each column's
@@ -89,9 +90,11 @@ public final class KeyIndexes {
     /**
      * Some rows of a file, among which are all that satisfy the predicate. It is empty if the file had better be scanned.
      *
+     * @param deleted the positions of the rows to leave out
      * @param predicate is keyed by field
      */
-    public Optional<List<Page>> lookUp(FileRef file, List<FileColumn> columns, TupleDomain<String> predicate) {
+    public Optional<List<Page>> lookUp(
+            FileRef file, RoaringBitmap deleted, List<FileColumn> columns, TupleDomain<String> predicate) {
         if (file.size() > FILE_BYTES_MAX
                 || !columns.stream()
                         .allMatch(column -> StoredType.parts(column.type()).isEmpty())
@@ -116,9 +119,12 @@ public final class KeyIndexes {
                         .mapToInt(key -> hash(column, key))
                         .sorted()
                         .toArray();
-                List<int[]> rows = part(file, column, Hashes.class, () -> hashesOf(column, ofKeys)).groups.stream()
-                        .map(hashes -> matches(hashes, wanted))
-                        .toList();
+                List<int[]> rows = new ArrayList<>();
+                int firstRow = 0;
+                for (int[] hashes : part(file, column, Hashes.class, () -> hashesOf(column, ofKeys)).groups) {
+                    rows.add(matches(hashes, wanted, firstRow, deleted));
+                    firstRow += hashes.length;
+                }
                 if (rows.stream().allMatch(some -> some.length <= MATCHES_MAX)) {
                     return Optional.of(read(pages, rows));
                 }
@@ -186,12 +192,13 @@ public final class KeyIndexes {
         return (int) valueHash.applyAsLong(column.type(), value);
     }
 
-    /** The rows that have one of the wanted hashes, up to one more than are of any use. */
-    private static int[] matches(int[] hashes, int[] wanted) {
+    /** The live rows of a group that have one of the wanted hashes, up to one more than are of any use. */
+    private static int[] matches(int[] hashes, int[] wanted, int firstRow, RoaringBitmap deleted) {
         int[] rows = new int[MATCHES_MAX + 1];
         int count = 0;
         for (int row = 0; row < hashes.length && count < rows.length; row++) {
-            if (wanted.length == 1 ? hashes[row] == wanted[0] : Arrays.binarySearch(wanted, hashes[row]) >= 0) {
+            if ((wanted.length == 1 ? hashes[row] == wanted[0] : Arrays.binarySearch(wanted, hashes[row]) >= 0)
+                    && !deleted.contains(firstRow + row)) {
                 rows[count++] = row;
             }
         }

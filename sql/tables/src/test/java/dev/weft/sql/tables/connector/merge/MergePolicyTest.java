@@ -2,6 +2,7 @@ package dev.weft.sql.tables.connector.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
@@ -89,6 +90,7 @@ final class MergePolicyTest {
 
     private UnfinishedFile file(long rows, FileOrigin origin) {
         var ref = new FileRef(new FileId(1, serial++), 1, 500 + rows * ROW_BYTES, 0, false);
-        return new UnfinishedFile(ref, new UnfinishedFile.Chain(0, origin.kind(), 0), origin, rows, rows * ROW_BYTES);
+        return new UnfinishedFile(
+                ref, DeletedRows.NONE, new UnfinishedFile.Chain(0, origin.kind(), 0), origin, rows, rows * ROW_BYTES);
     }
 }

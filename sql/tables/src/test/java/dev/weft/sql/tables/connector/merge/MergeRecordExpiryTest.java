@@ -13,7 +13,6 @@ import dev.weft.testkit.MemoryCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +28,7 @@ final class MergeRecordExpiryTest {
             var _ = stalled.snapshot();
             node.catalog()
                     .update(snapshot -> Transaction.on(snapshot)
-                            .put(RecentMerge.PREFIX + "id/1", new RecentMerge(1, List.of(), List.of(), null, Set.of()))
+                            .put(RecentMerge.PREFIX + "id/1", new RecentMerge(1, List.of(), List.of(), null))
                             .build());
             ConnectorScope later = scopes.begin(true);
             var _ = later.snapshot();

@@ -2,6 +2,7 @@ package dev.weft.sql.tables.connector.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import io.trino.spi.HostAddress;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ final class SplitPlacerTest {
         return IntStream.range(0, groups * each)
                 .mapToObj(index -> new FileSplit(
                         null,
+                        DeletedRows.NONE,
                         0,
                         FileSplit.WORK_MAX,
                         work,

@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 import org.apache.parquet.schema.MessageType;
 import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 final class VectorFilesTest {
     /** Enough rows for two row groups. */
@@ -67,6 +68,24 @@ final class VectorFilesTest {
         assertThat(next[0]).isBetween(1, ROWS - 1);
         file.scan(1000, file.content.length, COLUMNS, check);
         assertThat(next[0]).isEqualTo(ROWS);
+    }
+
+    @Test
+    void deletedRowsAreLeftOutOfEverySplit() {
+        var deleted = RoaringBitmap.bitmapOf(0, ROWS - 1);
+        deleted.add(100_000L, 135_000L);
+        new SplittableRandom(1).ints(5000, 0, ROWS).forEach(deleted::add);
+        var live = RoaringBitmap.flip(deleted, 0L, ROWS).getIntIterator();
+        Consumer<Page> check = page -> {
+            for (int row = 0; row < page.getPositionCount(); row++) {
+                int id = live.next();
+                assertThat(BIGINT.getLong(page.getBlock(1), row)).isEqualTo(id);
+                assertVector(page.getBlock(2), row, ragged(id));
+            }
+        };
+        INDEXED.scan(0, 1000, deleted, COLUMNS, check);
+        INDEXED.scan(1000, INDEXED.content.length, deleted, COLUMNS, check);
+        assertThat(live.hasNext()).isFalse();
     }
 
     @Test
