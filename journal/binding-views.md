@@ -55,7 +55,7 @@ One test failed that we had not thought of. Forty views of long unions used to o
 ## A second reader
 
 Someone who had written none of this made 71 odd views with 45dc9e81, upgraded the cluster, and made each again. All were read before and after their tables gained columns and changed their order.
-Two could not be bound. One was [a `GROUPING` of a qualified name](bugs/view-with-a-qualified-grouping-could-not-be-bound.md), which is mended. The other is `TABLE s.t ORDER BY t.y`, which is refused, and if stored is stale once its table changes; `SELECT * FROM` in its place is bound.
+Two could not be bound. One was [a `GROUPING` of a qualified name](bugs/view-with-a-qualified-grouping-could-not-be-bound.md), which is mended. The other was [a query `TABLE s.t` whose columns are named with their table](bugs/view-of-a-table-query-could-not-be-bound.md), which is mended too.
 One listed an older release's batch, which is refused with or without a view. The rest gave the same rows, also those over `predict`, which were bound at the cold start.
 
 Models over two layers of views went on with the same 12,000 rows, and one old view that was restored by itself kept its meaning beside the changed tables. A filter through both layers gave the same plan, and read one split.

@@ -150,3 +150,18 @@ CREATE VIEW numbered AS SELECT DISTINCT * FROM (SELECT * FROM tpch.tiny.region W
 SELECT id, name FROM numbered;
 > id | name
 > 1 | AMERICA
+
+-- The columns of a query TABLE can be named with their table, also outside its brackets.
+CREATE TABLE pairs AS SELECT * FROM (VALUES (1, 20), (2, 10)) t (x, y);
+> changed: 2
+CREATE VIEW least AS TABLE answers_views_bound.pairs ORDER BY answers_views_bound.pairs.y LIMIT 1;
+CREATE VIEW bracketed AS ((TABLE pairs) ORDER BY pairs.y LIMIT 1) ORDER BY pairs.x LIMIT 1;
+CREATE VIEW outside AS SELECT pairs.y, pairs.* AS (a, b) FROM ((TABLE answers_views_bound.pairs) ORDER BY pairs.y LIMIT 1);
+CREATE VIEW beside AS SELECT pairs.y, o.x FROM (TABLE pairs) o, LATERAL (TABLE pairs) WHERE pairs.x = o.x + 1;
+CREATE VIEW united AS (TABLE pairs) UNION (TABLE answers_views_bound.pairs ORDER BY pairs.y LIMIT 1) EXCEPT VALUES (1, 20);
+CREATE VIEW handed AS SELECT * FROM TABLE(exclude_columns(TABLE(TABLE pairs ORDER BY pairs.y LIMIT 1), DESCRIPTOR(x)));
+CREATE OR REPLACE TABLE pairs AS SELECT 0 AS z, y, x FROM pairs;
+> changed: 2
+SELECT * FROM least, bracketed, outside, beside, united, handed;
+> x | y | x | y | y | A | B | y | x | x | y | y
+> 2 | 10 | 2 | 10 | 10 | 2 | 10 | 10 | 1 | 2 | 10 | 10

@@ -20,10 +20,13 @@ import io.trino.sql.tree.Expression;
 import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.GroupingOperation;
 import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.Lateral;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QualifiedName;
+import io.trino.sql.tree.Query;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.Relation;
+import io.trino.sql.tree.SetOperation;
 import io.trino.sql.tree.SingleColumn;
 import io.trino.sql.tree.SubqueryExpression;
 import io.trino.sql.tree.Table;
@@ -42,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Rewrites a query so that it reads each source through a list of the columns that it needs, as {@code (SELECT "weft.s.t".a FROM t "weft.s.t") t}.
@@ -63,6 +67,12 @@ final class BoundQuery {
     private final IdentityHashMap<Node, AliasedRelation> aliases = new IdentityHashMap<>();
     private final IdentityHashMap<Field, List<Move>> moves = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, Integer> groupedAt = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, Relation> bracketsByBody = new IdentityHashMap<>();
+    private final Set<Node> bodies = Sets.newIdentityHashSet();
+
+    /** A function's input gets its name with the function, and the operand of a set operation needs none. */
+    private final Set<Node> namedElsewhere = Sets.newIdentityHashSet();
+
     private final List<Edit> edits = new ArrayList<>();
 
     private BoundQuery(String formatted, Analysis analysis) {
@@ -71,6 +81,13 @@ final class BoundQuery {
         tokens = new QueryTokens(formatted);
         written = formatted.toLowerCase(ENGLISH);
         uses.all(AliasedRelation.class).forEach(aliased -> aliases.put(aliased.getRelation(), aliased));
+        uses.all(TableSubquery.class).forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
+        uses.all(Lateral.class).forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
+        uses.all(Query.class).map(Query::getQueryBody).forEach(bodies::add);
+        uses.all(TableFunctionInvocation.class).flatMap(uses::inputsOf).forEach(namedElsewhere::add);
+        Stream.concat(uses.all(Node.class), bodies.stream())
+                .flatMap(node -> node instanceof SetOperation operation ? operation.getRelations().stream() : Stream.empty())
+                .forEach(namedElsewhere::add);
     }
 
     /** @param analysis of that very text, and of no view's beneath it */
@@ -119,8 +136,7 @@ final class BoundQuery {
         List<Field> own = fieldsOf(table).stream()
                 .filter(field -> !field.isHidden() || !hasColumnList(table))
                 .toList();
-        boolean moved =
-                !aliases.containsKey(table) && table.getName().getPrefix().isPresent() && !isQuery;
+        boolean moved = !aliases.containsKey(table) && table.getName().getPrefix().isPresent();
         String outer = moved
                 ? makeUp(table.getName().toString())
                 : quote(
@@ -140,6 +156,25 @@ final class BoundQuery {
         String query =
                 "(SELECT %s FROM %s %s) %s".formatted(listOf(columns), SqlFormatter.formatSql(table), inner, outer);
         edits.add(new Edit(span, () -> (isArgument ? "TABLE " : isQuery ? "SELECT * FROM " : "") + query));
+        if (isQuery) {
+            nameBracketsAround(table);
+        }
+    }
+
+    /** The columns of {@code TABLE t} keep their table's name outside its brackets, and those of {@code SELECT *} do not. */
+    private void nameBracketsAround(Table table) {
+        for (Node inner = table; bracketsByBody.containsKey(inner); inner = bracketsByBody.get(inner)) {
+            Relation brackets = bracketsByBody.get(inner);
+            if (aliases.containsKey(brackets) || namedElsewhere.contains(brackets)) {
+                return;
+            }
+            int start = tokens.startOf(brackets);
+            var span = new Span(start, start + QueryTokens.lengthOf(brackets));
+            String name = makeUp(table.getName().toString());
+            String select = bodies.contains(brackets) ? "SELECT * FROM " : "";
+            fieldsOf(brackets).forEach(field -> move(field, new Move(span, name, nameOf(field))));
+            edits.add(new Edit(span, () -> select + tokens.text(span) + " " + name));
+        }
     }
 
     /** A function's own columns and those that it passes on stand under several names of relations, and afterwards under one. */
