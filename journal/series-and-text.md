@@ -139,7 +139,7 @@ Someone who had not written this tried it on three nodes, whose folders 45dc9e81
 | 60 channels; one series of 300,000 steps; one row of ±1.79e308; series that are always NULL or empty | All train. The one long series does not raise the steps that are kept |
 | Fields that are swapped, added or retyped under a trained model | Refused by name |
 | NaN, both zeros, ties and `DISTINCT` in `max_by`, in 200 orders | One result, and a NaN key loses as in any query |
-| Text against codes | Addresses, JSON, firms' names and `SKU 17 AB` are words if they seldom repeat. Mail addresses, emoji and Chinese names are keys. So are sentences in Thai or only in kana, which have no spaces, and which `text` would not part either |
+| Text against codes | Addresses, JSON, firms' names and `SKU 17 AB` are words if they seldom repeat. Mail addresses, emoji and Chinese names are keys. So were sentences in Thai or only in kana, which have no spaces. [They are now parted](bugs/text-without-spaces-was-one-key.md) |
 
 **Arrays of one length stay a vector,** and a later row of another length fails the statement, with advice to refit. That is as in 45dc9e81, and reading the row as NULL would hide a changed feed. But a first month of full days makes a vector of what is meant as a series, unless `series` names it.
 **Text in a step** is refused at `CREATE MODEL`, where the user can still turn it into booleans.

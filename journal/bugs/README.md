@@ -248,6 +248,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
 | HANG | [On full disks, versions that were no longer kept never freed their room](full-disks-keep-expired-versions.md) | Y4 | fixed |
 | HANG | [A cast of a number with a huge exponent to a decimal did not end](huge-exponent-held-up-a-cast.md) |  | fixed |
+| PROMISE | [A view could not be made if it named the columns of a query `TABLE t` with their table](view-of-a-table-query-could-not-be-bound.md) |  | fixed |
 | PROMISE | [A view could not be made if `GROUPING` named a column with its table](view-with-a-qualified-grouping-could-not-be-bound.md) |  | fixed |
 | PROMISE | [ALL and ANY of arrays over an UNNEST of the row's own column were refused](arrays-compared-with-an-unnest-were-refused.md) |  | fixed |
 | PROMISE | [A busy gateway forgot a result whose reader paused for ten seconds before its last reply](busy-gateway-forgets-a-result-that-is-being-read.md) |  | fixed |
@@ -965,3 +966,4 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A warning of the JVM spoilt a command's output](warning-of-the-jvm-spoilt-a-commands-output.md) |  | fixed |
 | PROMISE | [Workers kept 10,000 compiled expressions, where gateways kept 1,000](workers-kept-ten-times-the-classes.md) | H15 | fixed |
 | PROMISE | [The search for repeated rows grew with the square of the source](search-for-repeats-was-quadratic.md) | B204 | fixed |
+| PROMISE | [A sentence in Thai or kana was one key, and not free text](text-without-spaces-was-one-key.md) |  | fixed |

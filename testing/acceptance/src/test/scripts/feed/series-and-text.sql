@@ -138,3 +138,17 @@ CREATE MODEL crated_bad WITH (label = 'lost', text = ARRAY['code'], crosses = AR
 > ERROR: Option 'text' names column 'code', which is no feature or is crossed
 DROP MODEL crated;
 DROP MODEL crated_otherwise;
+
+-- Sentences without spaces are free text too. Names stay keys.
+CREATE TABLE notes AS
+SELECT id, id % 2 = 0 AS late, 'พัสดุ' || filler || if(id % 2 = 0, 'มาช้ามาก', 'มาตรงเวลา') AS thai,
+    'にもつは' || translate(CAST(id AS varchar), '0123456789', 'かきくけこさしすせそ') || if(id % 2 = 0, 'おくれました', 'まにあいました') AS kana,
+    'ヤマ' || translate(CAST(id AS varchar), '0123456789', 'カキクケコサシスセソ') AS name
+FROM (SELECT id, translate(CAST(id AS varchar), '0123456789', 'กขคงจฉชซญด') AS filler FROM UNNEST(sequence(1, 600)) t(id));
+> changed: 600
+CREATE MODEL noted WITH (label = 'late', id = 'id', hidden = ARRAY[4]) AS SELECT * FROM notes;
+SELECT column_name, encoding LIKE 'free text%' AS is_text FROM noted.input_columns WHERE inputs > 0;
+> column_name | is_text
+> thai | true
+> kana | true
+> name | false

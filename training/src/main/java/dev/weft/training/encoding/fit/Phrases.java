@@ -3,6 +3,7 @@ package dev.weft.training.encoding.fit;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.InputOptions;
+import dev.weft.training.encoding.WordCells;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
@@ -14,9 +15,10 @@ final class Phrases {
     private static final int SAMPLED = 64;
     private static final int CHARACTERS_READ = 400;
 
-    /** What stands between spaces and has two letters together and no digit, or else two ideographs. */
+    /** What stands between spaces and has two letters together and no digit, or else two ideographs, or five characters of a script without spaces. */
     private static final Pattern WORD = Pattern.compile(
-            "\\p{IsIdeographic}{2}|(?<!\\S)(?![^\\s\\d]*+\\d)[^\\s\\p{L}]*+[\\p{L}\\p{M}&&\\P{IsIdeographic}]{2}");
+            "[" + WordCells.UNSPACED
+                    + "]{5}|\\p{IsIdeographic}{2}|(?<!\\S)(?![^\\s\\d]*+\\d)[^\\s\\p{L}]*+[\\p{L}\\p{M}&&\\P{IsIdeographic}]{2}");
 
     /** Texts that never repeat need so many words, on average, and as many more for each tenfold repetition. */
     private static final double WORDS_MIN = 1.5;

@@ -81,12 +81,15 @@ final class BoundQuery {
         tokens = new QueryTokens(formatted);
         written = formatted.toLowerCase(ENGLISH);
         uses.all(AliasedRelation.class).forEach(aliased -> aliases.put(aliased.getRelation(), aliased));
-        uses.all(TableSubquery.class).forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
-        uses.all(Lateral.class).forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
+        uses.all(TableSubquery.class)
+                .forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
+        uses.all(Lateral.class)
+                .forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
         uses.all(Query.class).map(Query::getQueryBody).forEach(bodies::add);
         uses.all(TableFunctionInvocation.class).flatMap(uses::inputsOf).forEach(namedElsewhere::add);
         Stream.concat(uses.all(Node.class), bodies.stream())
-                .flatMap(node -> node instanceof SetOperation operation ? operation.getRelations().stream() : Stream.empty())
+                .flatMap(node ->
+                        node instanceof SetOperation operation ? operation.getRelations().stream() : Stream.empty())
                 .forEach(namedElsewhere::add);
     }
 
@@ -136,7 +139,8 @@ final class BoundQuery {
         List<Field> own = fieldsOf(table).stream()
                 .filter(field -> !field.isHidden() || !hasColumnList(table))
                 .toList();
-        boolean moved = !aliases.containsKey(table) && table.getName().getPrefix().isPresent();
+        boolean moved =
+                !aliases.containsKey(table) && table.getName().getPrefix().isPresent();
         String outer = moved
                 ? makeUp(table.getName().toString())
                 : quote(
