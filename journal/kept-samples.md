@@ -104,4 +104,12 @@ An aggregation by the `id` needs the shares' partial rows brought together, whic
 
 `KeptSamplesTest` waits for two of a job's scans, kills a node, waits for two more, and kills the leader. With one pass the job had only four, so the test failed once under load, waiting for a fifth. Its logs were gone.
 Someone who had not written the change forced such a late kill: the job ended by itself with the right result, one scan short of what the test waited for. The test now has eight pieces, so the leader dies in mid-scan again, and that reader found it as strict.
-It would still miss its moment if seven pieces were done before the first kill.
+It would still have missed its moment if seven pieces were done before the first kill.
+
+So a scan can now be held: with `weft.scan-holds`, a piece is read but not kept while a file has its number. The test holds the third piece until the worker is dead, and the last until the leader is. Its workload and the moments
+of its kills are as they were, and it now demands that the *new* leader goes on from the pieces. Holding before a piece is read would have been simpler, but a kill would then never strike a running query.
+
+## Does the simulation see a wrong sample?
+
+It has faults during sampling, through the real `KeptPieces` and `JobDrawings`, and checks every version against a quiet run's. But no planted bug showed that this check bites. One now does: a scan that goes on from another driver's
+pieces leaves one out, and is caught as a version with other bits. The simulation has no SQL engine, so stages and the dealing of copies meet faults only in `KeptScansTest`, `StagedSourcesTest` and `KeptSamplesTest`.

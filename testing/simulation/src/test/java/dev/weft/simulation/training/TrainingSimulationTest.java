@@ -134,6 +134,9 @@ final class TrainingSimulationTest {
         try {
             boolean searching = plant == Plant.STOPPED_SEARCH_COUNTS_NO_COPIES;
             var simulation = new Simulation(seed, Optional.of(plant), false, searching);
+            if (plant == Plant.KEPT_PIECE_LEFT_OUT) {
+                simulation.withPieces();
+            }
             (searching ? simulation.withSearches() : simulation).run();
             return Optional.empty();
         } catch (AssertionError failure) {

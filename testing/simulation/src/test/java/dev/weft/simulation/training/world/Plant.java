@@ -29,7 +29,8 @@ public enum Plant {
     DOUBLED_UPDATE("Promise 3"),
     NO_FENCING("Promise 3"),
     NO_MAJORITY_PROBE("Promise 4"),
-    CHANGED_SOURCE("Promise 5");
+    CHANGED_SOURCE("Promise 5"),
+    KEPT_PIECE_LEFT_OUT("Promise 3");
 
     public final String breaks;
 

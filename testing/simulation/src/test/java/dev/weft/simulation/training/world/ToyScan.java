@@ -30,9 +30,11 @@ record ToyScan(World world, Store store, Drawings drawings) {
         found.ifPresent(
                 kept -> world.count(kept.unitsDone() == UNITS ? "scan that read nothing" : "scan that went on"));
         long[] sum = {0};
+        boolean forgets = Plant.KEPT_PIECE_LEFT_OUT.isIn(world)
+                && found.filter(kept -> kept.unitsDone() < UNITS).isPresent();
         found.orElseGet(() -> new KeptPieces(store, drawings, name, new byte[1]))
                 .complete(UNITS, Clock.SYSTEM, (from, to, lease) -> make(source, from, to, lease), files -> {
-                    for (FileRef file : files) {
+                    for (FileRef file : files.subList(forgets ? 1 : 0, files.size())) {
                         try {
                             sum[0] += ToyFeeds.read(store, file);
                         } catch (UnreadableFileException _) {
