@@ -7,12 +7,16 @@ import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +32,9 @@ final class KeptSamplesTest {
     private static final String SCANS =
             "SELECT count(*) FROM system.runtime.queries WHERE source = 'weft' AND state = 'FINISHED' AND query LIKE '%feed_scan%'";
 
+    @TempDir
+    static Path holds;
+
     private static LocalCluster cluster;
     private static Sql whole;
 
@@ -36,7 +43,7 @@ final class KeptSamplesTest {
         cluster = LocalCluster.of(4)
                 .gateways(3)
                 .coresPerNode(1)
-                .javaOptions("-Dweft.scan-pieces=8")
+                .javaOptions("-Dweft.scan-pieces=8 -Dweft.scan-holds=" + holds)
                 .start();
         whole = LocalCluster.shared().connectToNewSchema("kept_samples");
         try (Sql sql = cluster.connect()) {
@@ -89,27 +96,34 @@ final class KeptSamplesTest {
         }
     }
 
-    /** It comes last, and leaves a node down. */
+    /** It comes last, and leaves a node down. A kill usually strikes a running query, and the holds keep the scan from passing a late one. */
     @Test
-    void whenANodeAndThenTheLeaderAreKilledAScanGoesOnFromItsPieces() {
+    void whenANodeAndThenTheLeaderAreKilledAScanGoesOnFromItsPieces() throws IOException {
         String definition =
                 ", id = 'id', holdout = 'id > 500000') AS SELECT id, reduce(sequence(1, 20), x, (s, k) -> sin(s + x), s -> s) AS x, lost FROM bulk";
         LocalNode leader = leader();
         try (Sql sql = cluster.connect((leader.index() + 1) % 3);
                 Sql atLeader = cluster.connect(leader.index())) {
+            Path third = Files.createFile(holds.resolve("2"));
+            Path last = Files.createFile(holds.resolve("7"));
+            long before = atLeader.longValue(SCANS);
             train(sql, definition, " WITH (wait = false)");
-            for (LocalNode victim : List.of(cluster.node(3), leader)) {
-                long before = atLeader.longValue(SCANS);
-                Await.until("a piece is kept", () -> atLeader.longValue(SCANS) >= before + 2);
-                victim.kill();
-            }
+            Await.until("a piece is kept", () -> atLeader.longValue(SCANS) >= before + 2);
+            cluster.node(3).kill();
+            long afterKill = atLeader.longValue(SCANS);
+            Files.delete(third);
+            Await.until("another piece is kept", () -> atLeader.longValue(SCANS) >= afterKill + 2);
+            leader.kill();
+            Files.delete(last);
             cluster.node(3).start();
             Await.until(
                     "the job ends",
                     () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE ended_at IS NULL") == 0);
 
             assertThat(resultIn(sql)).isEqualTo(train(whole, definition, ""));
-            assertThat(cluster.nodes()).anyMatch(node -> node.log().contains("Going on with a scan"));
+            assertThat(cluster.nodes())
+                    .filteredOn(node -> node.index() != leader.index())
+                    .anyMatch(node -> node.log().contains("Going on with a scan"));
         }
     }
 

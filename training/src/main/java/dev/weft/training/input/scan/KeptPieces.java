@@ -13,6 +13,8 @@ import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.training.source.Drawings;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -37,6 +41,10 @@ public final class KeptPieces {
 
     /** Tests set this, to have so many pieces of a small table. */
     private static final int FIXED_PIECES = Integer.getInteger("weft.scan-pieces", 0);
+
+    /** Tests set this to a folder, to strike in mid-scan. A piece is not kept while that has a file with the number of its first unit. */
+    private static final Optional<Path> HOLDS =
+            Optional.ofNullable(System.getProperty("weft.scan-holds")).map(Path::of);
 
     private static final CopyPlacement SMALL_FILES = CopyPlacement.upTo(3);
 
@@ -146,6 +154,7 @@ public final class KeptPieces {
             long start = clock.nanos();
             try (OpenLease open = openLease()) {
                 Made made = maker.make(from, to, open.lease());
+                waitWhileHeld(from);
                 FileRef files = store.writeManifest(open.lease(), SMALL_FILES, new Manifest(made.files, new byte[0]))
                         .ref();
                 record(
@@ -157,6 +166,14 @@ public final class KeptPieces {
             double seconds = (clock.nanos() - start) / 1e9;
             int growth = FIXED_PIECES > 0 ? 1 : Math.clamp((long) (SECONDS_OF_A_PIECE / seconds), 1, GROWTH_MAX);
             step = Math.min(units, growth * step);
+        }
+    }
+
+    private static void waitWhileHeld(int unit) {
+        while (HOLDS.isPresent()
+                && Files.exists(HOLDS.get().resolve(String.valueOf(unit)))
+                && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
         }
     }
 
