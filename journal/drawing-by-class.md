@@ -226,6 +226,22 @@ Even Adam is too low from biases at 0, so Muon is only one of the causes. The lo
 Adam from the shares is right, but as a default it would take Muon from every label with a long tail, and on [poker hands](recipe.md#every-other-trial-in-pytorch), which have one, that is a loss of 0.8 in place of 0.03. So [the bug is open](bugs/rare-class-is-too-low-where-none-is-thinned.md).
 What we would try next is to draw a rare class more often even where no class has a majority, and to go on doing so at a falling rate.
 
+## A third reader's labels
+
+Someone who had written none of this made other labels, and trained on two nodes. Each row is one seed. **The falling rate and the counts are accepted. The rare class beside two common ones was confirmed as wrong.**
+
+| Label and options | Measure | Before, or with the usual decay | With the falling rate |
+|---|---|---|---|
+| 0.4% of 200,000 rows, batches of 4,096 | Predicted over actual, after 100 and 300 steps | 0.96, 0.50 | 1.00, 1.00 |
+| 0.15% of 300,000, the defaults | The same, after 400 and 1,000 | 0.88, 0.97 | 0.91, 0.95 |
+| Created on 20,000 rows, which after 100 steps give way to 400,000 with three times the rate and the opposite slope | The same, after 200 and 500 | 0.95, 0.98 | 0.96, 0.97 |
+| A thin slab in five numbers, without noise, batches of 4,096 | The loss on new rows, after 50, 150 and 400 | 0.038, 0.024, 0.051 | 0.045, 0.034, 0.027 |
+
+So the price is that a sharp label is learned about a third as fast. After 400 steps that label got 0.69 of its positives, against 0.48 with the usual decay and 0.62 with `'equal'`.
+
+- **Counts.** A model with 640 rare rows had 3 thinned batches and 250 equal ones, and was then cloned and thinned again. It got exactly the two batches that were left, and the same bits whether the equal ones were one job or three.
+- **A class of 0.12% beside two common ones** got 0.56, 1.04 and 0.86 of its rate after 100, 400 and 1,000 steps, and with another seed 0.20, 1.24 and 0.46. With `'auto'` it got 1.17, 1.03 and 0.88, and 0.81, 1.19 and 0.63. So it swings both ways, and that option only narrows it.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.

@@ -560,3 +560,26 @@ None has had the later commits, among them the changes to vacant seats and the t
 - Our first idea was to spin in `t_cdf` of 1e30, which had the same loop. That showed [a wrong answer](bugs/t-distribution-lost-its-digits.md), so the call is now refused too.
 - Our first test called the library directly and never stopped, since a checkpoint only stops what the engine has called.
 - The hostile clients' `LOOP_IN_A_LIBRARY` is refused at once, and so strains nothing. It is unchanged.
+
+## The check of cb0399dc
+
+Someone who had written none of the system ran these, two at a time on eleven shared cores, at a load of 90 to 170. They have the new rule for vacant seats, and none of the later commits but for the last row. **None showed lost data or a wrong answer.**
+
+| Run, with gateways and workers | Seed | Faults | Statements confirmed | Outcome |
+|---|--:|--:|--:|---|
+| The outside checker, 3 and 4, 540 s | 2697662 | 24 | 10,639 of 14,845 | **`RECOVERS` broke once,** as a gateway ended with status 143. The other 44 that had something to judge held. It was not repeated |
+| The outside checker, 1 and 5, 540 s | 9686410 | 23 | 3,975 of 10,164 | All 46 held |
+| The last run of the check before, with the same options and kinds of faults | 2355785 | 10 | 5,200 of 5,864 | All 24 kept |
+| `weft faults --nodes 6 --seconds 420 --iterations 100 --commit-every 5`, with cuts and a loss of power | 6547264 | 21 | 5,914 of 6,633 | All 24 kept |
+| To time collections, after the fixes below: `weft faults --nodes 5 --seconds 150 --width 256 --iterations 30 --commit-every 5 --storms 0 --kinds hostile-clients` | 2355785 | 3 | 2,776 of 2,921 | All 24 kept. Reads missed their target twice, with 11 s |
+
+Both runs of the outside checker killed all nodes, and wiped one worker. No run lost most witnesses' disks, or filled a disk. Seed 9686410 missed the target for a commit twice: with 72 s for a pause of its only gateway that lasted 68, and with 38 s for one that a cut followed.
+
+**The gateway that ended had been sent SIGTERM from outside the run.** Neither the product nor the checker sends one to a running node. Within the same five seconds, someone else on the machine had signalled the stale id of a process of their own.
+Ids wrapped within minutes there, and a thread's id counts too. We cannot show that this id was the gateway's. Its log had no "Stopping", but nor had three of five nodes that we stopped ourselves, so that line often gets lost at the exit. That is not mended.
+
+**Why the lead had moved under seed 2355785.** That did not repeat, and a pass shows nothing, so we timed the collections. Of 2,796 in the last run, 20 stopped their node for over a second, which is when an election may begin.
+None used more than 0.69 s of a processor, and the longest, of 2.16 s, used 0.02. So those pauses were waits for a core. In the third run the lead also moved once before any fault or hostile client, just after a collection of 1.1 s.
+We take the earlier break for the same, though its logs are gone, and the last run's three attacks all met followers. The margin is thin: a full collection of these heaps takes half of that second on a core of its own. Nothing was changed, since a longer timeout would lengthen every true failover.
+
+The same reader judged [the bound on witnesses](losses-without-a-fix.md#the-ninth-reading), [replaced files](replaced-files.md#tried-by-someone-who-did-not-write-it) and [rare labels](drawing-by-class.md#a-third-readers-labels).
