@@ -49,3 +49,10 @@ Five workers of one thread and three gateways shared eleven cores of an Intel Xe
 | 4 | 1,000,000 | 10.7 |
 
 Both began on cold nodes, and count all that the workers did, with taking the two further copies. Small days cost their statements, so a rehearsal should take few days. At 10.7, 16 GB a node take 500 s.
+We have not seen whether thirty statements keep 100 nodes busy. Eight at once on one node of 3 GB did not run out of memory. A client that was killed with twelve days under way was started again, and the counts were right.
+
+On the four days, a job of 270 s had a rack restarted with notice during its scan, then the leader, and then a worker killed. All 1,830 answers were right, and 282 appends and five corrections were there once.
+The held-out loss was 0.028, where a constant has 0.031. On 130,000 shipments the same label is overfitted within seconds, and the result is rightly withheld.
+
+One append failed in the leader's restart: [`/ready` lagged behind the refusals](bugs/gateway-was-ready-while-it-refused.md). A statement can still fall between two probes, in roughly one restart of fifteen.
+It then shows as "Error fetching next", since the driver repeats a 503 at the same gateway, and it counts as failed.

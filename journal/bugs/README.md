@@ -89,6 +89,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [A worker at a former gateway's address kept its vote from ever being replaced](worker-at-a-gateways-address-kept-its-vote.md) |  | fixed |
 | HANG | [A worker whose joining was lost in a recovery stayed out, and nothing said so](worker-stayed-out-after-a-recovery.md) | H10 | fixed |
 | PROMISE | [`weft away` allowed the stop of a gateway that still ran its own clients' statements](announced-gateway-dropped-its-statements.md) | B203 | fixed |
+| PROMISE | [A gateway that was announced away stayed `/ready` for a moment while it refused statements](gateway-was-ready-while-it-refused.md) |  | fixed |
 | PROMISE | [A command failed at a gateway that had just been announced away, though others were named](command-failed-at-a-gateway-that-had-just-left.md) | | fixed |
 | PROMISE | [An announced stop did not wait for a write that named `system.jobs`](write-passed-for-an-operators-statement.md) | | fixed |
 | PROMISE | [`weft away` allowed a stop that halted the catalog](away-allowed-a-stop-that-halted-the-catalog.md) | Q6 | fixed |

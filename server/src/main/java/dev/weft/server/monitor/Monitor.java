@@ -7,6 +7,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.health.Ailment;
+import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.Member;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.Probe;
@@ -89,10 +90,13 @@ public final class Monitor implements Extension {
                 .map(Ailment::description);
     }
 
+    /** A gateway refuses statements as soon as its catalog has the announcement, which is before the verdict comes. */
     private Optional<String> absence() {
-        return Optional.of(Ailment.AWAY)
-                .filter(cluster.membership().verdict(cluster.self().id())::has)
-                .map(Ailment::description);
+        String self = cluster.self().id();
+        boolean away = cluster.membership().verdict(self).has(Ailment.AWAY)
+                || (cluster.self().gateway()
+                        && Absence.awaitsTheEndOf(cluster.catalog().latest(), self, cluster.bootId()));
+        return away ? Optional.of(Ailment.AWAY.description()) : Optional.empty();
     }
 
     private Probe.Answer metrics() {
