@@ -56,3 +56,4 @@ The held-out loss was 0.028, where a constant has 0.031. On 130,000 shipments th
 
 One append failed in the leader's restart: [`/ready` lagged behind the refusals](bugs/gateway-was-ready-while-it-refused.md). A statement can still fall between two probes, in roughly one restart of fifteen.
 It then shows as "Error fetching next", since the driver repeats a 503 at the same gateway, and it counts as failed.
+After that fix, a job of 130 s on 350,000 shipments had its leader restarted with notice and a worker paused for 25 s, beside 1,000 corrections a minute. None of its 892 statements failed or was wrong.
