@@ -87,6 +87,26 @@ final class UpkeepTest {
     }
 
     @Test
+    void scatteredCorrectionsMakeOneFileWhateverTheLayout() {
+        for (String layout : List.of("", BUCKETS, "WITH (partitioned_by = ARRAY['part'])")) {
+            sql.execute(
+                    "CREATE OR REPLACE TABLE late %s AS SELECT n id, n %% 20 part, 0 x FROM TABLE(sequence(1, 50000)) t(n)"
+                            .formatted(layout));
+            sql.execute(
+                    "MERGE INTO late USING TABLE(sequence(1, 1000)) s(k) ON id = 49 * k WHEN MATCHED THEN UPDATE SET x = 1");
+            assertThat(
+                            sql.rows(
+                                    "SELECT sum(deleted_rows), count_if(deleted_rows = 0 AND row_count <= 1000) FROM \"late$files\""))
+                    .containsExactly(List.of(1000L, 1L));
+            assertThat(sql.longValue("SELECT sum(x) FROM late WHERE part = 3")).isEqualTo(50);
+        }
+        sql.execute("ALTER TABLE late EXECUTE optimize");
+        assertThat(sql.column("SELECT row_count FROM \"late$files\""))
+                .hasSize(20)
+                .containsOnly(2500L);
+    }
+
+    @Test
     void aModelGetsTheSameWeightsFromMergedFilesAndFromAnEarlierTime() {
         sql.execute("CREATE TABLE examples (id BIGINT, x DOUBLE, y BOOLEAN)" + BUCKETS);
         String append = "INSERT INTO examples SELECT n, sin(n), sin(n) > 0 FROM UNNEST(sequence(%d, %d)) t(n)";

@@ -22,7 +22,9 @@ public record FileOrigin(Kind kind, long version, long lease, long partition, in
         /** Rows of any buckets, which are too few to be dealt yet. */
         LOOSE,
         /** The same, but from an UPDATE or MERGE. They may be of any age, and would spoil the bounds of their neighbours in time. */
-        CORRECTIONS
+        CORRECTIONS,
+        /** Corrections to many partitions, which are too few to have a file for each yet. */
+        SCATTERED
     }
 
     /** The origin of a file of which nothing is known but its name. */

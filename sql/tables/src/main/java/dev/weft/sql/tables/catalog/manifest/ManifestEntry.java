@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * One line of a manifest: enough about a file, or about another manifest, to skip it. A file holds one partition, so its
+ * One line of a manifest: enough about a file, or about another manifest, to skip it. Most files hold one partition, so their
  * partition values are simply the bounds of those columns.
  *
  * @param columns by field; a column that was added later is absent

@@ -26,12 +26,14 @@ public final class ManifestTree {
 
     public ManifestTree(Store store, long cacheBytes) {
         this.store = store;
-        this.cache = cache(cacheBytes, ManifestNode::heapBytes);
-        this.layers = cache(cacheBytes / 2, DeletionLayer::heapBytes);
+        this.cache = cache(cacheBytes, 4, ManifestNode::heapBytes);
+        // A layer may be large, and a cache keeps nothing that is larger than one of its segments.
+        this.layers = cache(cacheBytes / 2, 1, DeletionLayer::heapBytes);
     }
 
-    private static <T> Cache<FileRef, T> cache(long bytes, ToIntFunction<T> heapBytes) {
+    private static <T> Cache<FileRef, T> cache(long bytes, int segments, ToIntFunction<T> heapBytes) {
         return CacheBuilder.newBuilder()
+                .concurrencyLevel(segments)
                 .expireAfterAccess(Store.CACHED_WHEN_IDLE)
                 .maximumWeight(bytes)
                 .<FileRef, T>weigher((_, value) -> heapBytes.applyAsInt(value))

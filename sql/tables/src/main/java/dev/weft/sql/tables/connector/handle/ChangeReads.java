@@ -15,6 +15,7 @@ public final class ChangeReads {
     private volatile AtomicReference<TupleDomain<ColumnHandle>> joinKeys = new AtomicReference<>(TupleDomain.all());
 
     private volatile List<Read> planned = List.of();
+    private volatile boolean ofAChange;
 
     /**
      * One scan of the table, and the filter over it.
@@ -32,6 +33,14 @@ public final class ChangeReads {
 
     /** The handle by which the planner tells of them. */
     public record Planned(List<Read> reads) implements ConnectorTableHandle {}
+
+    public void beginChange() {
+        ofAChange = true;
+    }
+
+    public boolean isOfAChange() {
+        return ofAChange;
+    }
 
     public void note(Planned plan) {
         planned = plan.reads();

@@ -32,6 +32,9 @@ final class MergePlanner {
     /** Rows that are wider than this on average are merged only when asked, since merges take memory that no query accounts for. */
     private static final long ROW_BYTES_MAX = 1 << 20;
 
+    /** Scattered corrections wait for their deal as the loose rows of so many buckets would. */
+    private static final int PARTITIONS_ASSUMED = 512;
+
     private final ManifestTree manifests;
     private final int filesMax;
 
@@ -80,7 +83,8 @@ final class MergePlanner {
         List<MergeStep> steps = new ArrayList<>();
         chains.forEach((chain, members) -> {
             boolean left = urge == Urge.GROWING && !newestOfPartition.containsKey(chain.partition());
-            steps.addAll(new MergePolicy(definition.bucketCount(), left ? Urge.AT_REST : urge).steps(members));
+            int ways = chain.kind() == FileOrigin.Kind.SCATTERED ? PARTITIONS_ASSUMED : definition.bucketCount();
+            steps.addAll(new MergePolicy(ways, left ? Urge.AT_REST : urge).steps(members));
         });
         if (urge == Urge.AT_REST && steps.stream().anyMatch(MergeStep::deals)) {
             // A join may be a file's last write, so it waits for what the deal adds to its chain.

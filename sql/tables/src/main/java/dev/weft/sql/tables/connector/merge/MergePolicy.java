@@ -107,7 +107,7 @@ record MergePolicy(int buckets, Urge urge) {
     private int fanIn(FileOrigin.Kind kind) {
         return switch (kind) {
             case LOOSE -> 32;
-            case CORRECTIONS -> 16;
+            case CORRECTIONS, SCATTERED -> 16;
             case DEALT -> buckets > 1 ? 8 : 16;
         };
     }

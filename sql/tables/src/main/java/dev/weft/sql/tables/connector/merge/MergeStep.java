@@ -8,14 +8,16 @@ import java.util.List;
 /**
  * Neighbouring files of one chain, oldest first, that are rewritten together. One file by itself is dealt, or only loses its deleted rows.
  *
- * @param deals whether their rows are dealt into buckets, and not just joined
+ * @param deals whether their rows are dealt into buckets, or scattered corrections into partitions, and not just joined
  */
 record MergeStep(List<UnfinishedFile> inputs, boolean deals) {
     /** The origin of the files that it writes. */
     FileOrigin origin() {
         FileOrigin oldest = inputs.getFirst().origin();
         int writes = inputs.stream().mapToInt(UnfinishedFile::writes).max().orElseThrow() + (folds() ? 0 : 1);
-        return oldest.as(deals ? FileOrigin.Kind.DEALT : oldest.kind()).written(writes);
+        FileOrigin.Kind dealt =
+                oldest.kind() == FileOrigin.Kind.SCATTERED ? FileOrigin.Kind.CORRECTIONS : FileOrigin.Kind.DEALT;
+        return oldest.as(deals ? dealt : oldest.kind()).written(writes);
     }
 
     boolean folds() {

@@ -24,7 +24,9 @@ record UnfinishedFile(FileRef ref, DeletedRows deleted, Chain chain, FileOrigin 
     static UnfinishedFile of(ManifestEntry entry, TableDefinition definition) {
         FileOrigin.Kind kind = entry.origin().kind();
         var chain = new Chain(
-                partitionOf(entry, definition), kind, kind == FileOrigin.Kind.DEALT ? entry.firstBucket() : 0);
+                kind == FileOrigin.Kind.SCATTERED ? 0 : partitionOf(entry, definition),
+                kind,
+                kind == FileOrigin.Kind.DEALT ? entry.firstBucket() : 0);
         long memoryBytes = entry.columns().values().stream()
                 .mapToLong(ColumnSummary::bytes)
                 .sum();

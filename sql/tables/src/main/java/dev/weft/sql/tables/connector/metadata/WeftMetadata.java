@@ -8,6 +8,7 @@ import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableCommitter;
+import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.TableRules;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
@@ -87,7 +88,10 @@ public final class WeftMetadata extends DefiningMetadata {
 
     @Override
     public Optional<ConnectorTableLayout> getInsertLayout(ConnectorSession session, ConnectorTableHandle table) {
-        return WriterRouting.layout(nameResolver.writable(table).version().definition(), true);
+        TableDefinition definition = nameResolver.writable(table).version().definition();
+        return scope.changeReads().isOfAChange()
+                ? Optional.of(WriterRouting.ofCorrections(definition))
+                : WriterRouting.layout(definition, true);
     }
 
     @Override
@@ -177,6 +181,7 @@ public final class WeftMetadata extends DefiningMetadata {
         // refused.
         if (!scope.spansStatements()) {
             scope.hold(runningChanges.begin(seen));
+            scope.changeReads().beginChange();
         }
         return ROW_ID;
     }

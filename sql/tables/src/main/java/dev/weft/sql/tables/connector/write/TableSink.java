@@ -44,7 +44,7 @@ import java.util.stream.IntStream;
 
 /**
  * Writes rows into files of one partition and bucket each, in bounded memory. A few rows are not dealt into buckets, but
- * share one file for each partition. Nothing is visible until the gateway
+ * share one file for each partition, and a few scattered corrections one for all. Nothing is visible until the gateway
  * commits, and the files of a writer that fails are collected when the statement's lease ends.
  */
 final class TableSink implements ConnectorPageSink {
@@ -55,6 +55,9 @@ final class TableSink implements ConnectorPageSink {
 
     /** How many bytes a step of a merge sends to the gateway to say where its rows went. More go into a file. */
     private static final long SENT_MOVES_BYTES_MAX = 16 << 10;
+
+    /** Corrections to more partitions than this share a file, if they are few. */
+    private static final int CORRECTED_PARTITIONS_MAX = 8;
 
     private final WriteHandle write;
     private final Store store;
@@ -185,7 +188,23 @@ final class TableSink implements ConnectorPageSink {
         return CompletableFuture.supplyAsync(() -> Fragments.encode(finishFiles(List.of())), executor);
     }
 
+    private long partitionsHeld() {
+        return held.stream()
+                .map(page -> page.getColumns(routingChannels))
+                .flatMapToLong(
+                        keys -> IntStream.range(0, keys.getPositionCount()).mapToLong(row -> partitionOf(keys, row)))
+                .distinct()
+                .count();
+    }
+
+    private long partitionOf(Page keys, int row) {
+        return ValueHash.ofRow(routingTypes.subList(0, routing.partitionColumns()), keys, row);
+    }
+
     synchronized FileChanges finishFiles(List<FileRef> removed) {
+        if (newRows.kind() == FileOrigin.Kind.CORRECTIONS && partitionsHeld() > CORRECTED_PARTITIONS_MAX) {
+            newRows = newRows.as(FileOrigin.Kind.SCATTERED);
+        }
         writeHeld();
         List.copyOf(pending.keySet()).forEach(slot -> finishFile(slot, false));
         List<ManifestEntry> added = finished.finish();
@@ -230,12 +249,12 @@ final class TableSink implements ConnectorPageSink {
         Map<Share, IntArrayList> shares = new HashMap<>();
         Map<Slot, IntArrayList> slots = new HashMap<>();
         Page keys = page.getColumns(routingChannels);
-        List<Type> partitionTypes = routingTypes.subList(0, routing.partitionColumns());
         Function<Share, IntArrayList> rowsOfItsFile = share -> slots.computeIfAbsent(
                 open(origin.inPartition(share.partition()), share.bucket()), _ -> new IntArrayList());
         for (int position = 0; position < page.getPositionCount(); position++) {
             var share = new Share(
-                    ValueHash.ofRow(partitionTypes, keys, position), routing.bucket(routingTypes, keys, position));
+                    origin.kind() == FileOrigin.Kind.SCATTERED ? 0 : partitionOf(keys, position),
+                    routing.bucket(routingTypes, keys, position));
             shares.computeIfAbsent(share, rowsOfItsFile).add(position);
         }
         return slots;

@@ -15,7 +15,9 @@ import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides which writer gets which rows, so that a partition or a bucket is not scattered over many small files, and a
@@ -35,6 +37,8 @@ public record WriterRouting(
 
     public static final long FEW_BYTES = 8 << 20;
 
+    private static final int ROWS_PER_TURN = 4096;
+
     public static Optional<ConnectorTableLayout> layout(TableDefinition definition, boolean appending) {
         List<String> fields = definition.layoutFields();
         if (fields.isEmpty()) {
@@ -44,6 +48,19 @@ public record WriterRouting(
                 of(definition, appending),
                 definition.namesOf(fields),
                 definition.bucketedBy().isEmpty()));
+    }
+
+    /** The new rows of an UPDATE or MERGE. Without a layout, the engine would deal even a few of them to all writers, for a file each. */
+    public static ConnectorTableLayout ofCorrections(TableDefinition definition) {
+        WriterRouting plain = of(definition, false);
+        // The engine wants a column to route by, even if none is looked at.
+        List<String> fields = definition.layoutFields().isEmpty()
+                ? List.of(definition.columns().getFirst().field())
+                : definition.layoutFields();
+        return new ConnectorTableLayout(
+                new WriterRouting(false, plain.partitionColumns, plain.bucketColumns, plain.bucketCount, true),
+                definition.namesOf(fields),
+                false);
     }
 
     /** @param skewed whether one writer's share may be far larger than the others', so that it should get help */
@@ -61,9 +78,13 @@ public record WriterRouting(
         }
         List<Type> partitionTypes = types.subList(0, partitionColumns);
         AtomicInteger toGather = new AtomicInteger(gathersFewRows ? FEW_ROWS : 0);
+        AtomicLong turn = new AtomicLong(ThreadLocalRandom.current().nextInt());
         return (page, position) -> {
             if (toGather.get() > 0 && toGather.getAndDecrement() > 0) {
                 return 0;
+            }
+            if (partitionColumns == 0 && bucketColumns.isEmpty()) {
+                return ValueHash.bucket(XxHash64.hash(turn.getAndIncrement() / ROWS_PER_TURN), writers);
             }
             long partition = ValueHash.ofRow(partitionTypes, page, position);
             return ValueHash.bucket(partition + bucket(types, page, position), writers);
