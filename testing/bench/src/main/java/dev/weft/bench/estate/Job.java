@@ -141,7 +141,7 @@ final class Job {
                 .findFirst()
                 .orElse("iterating")
                 .toString();
-        return "%s (%s), attempt %d on %d nodes, iteration %d, committed %d, loss %.6s, held out %.6s"
+        return "%s (%s), attempt %d on %d nodes, iteration %d, committed %d, loss %.4f, held out %.4f"
                 .formatted(
                         value("state").orElse("unknown"),
                         doing,
@@ -149,8 +149,8 @@ final class Job {
                         number("nodes"),
                         number("iteration"),
                         number("committed_version"),
-                        value("loss").orElse("-"),
-                        value("holdout_loss").orElse("-"));
+                        (Double) value("loss").orElse(Double.NaN),
+                        (Double) value("holdout_loss").orElse(Double.NaN));
     }
 
     /** The seconds of each committed iteration. */
