@@ -1,6 +1,6 @@
 # Two kinds of stall that nobody had traced
 
-Neither is the catalog's, and we changed nothing for either. All figures are of single runs of 2f24b14f, on three gateways and five workers with one core of a Zen 5 and 1,500 MB each. Other work kept the machine at a load of 30 to 90.
+Neither is the catalog's, and we changed nothing for either. Up to [the last section](#the-only-gateway-on-a-starved-core), all figures are of single runs of 2f24b14f, on three gateways and five workers with one core of a Zen 5 and 1,500 MB each. Other work kept the machine at a load of 30 to 90.
 
 ## Appends beside training
 
@@ -36,3 +36,20 @@ The catalog took a fifth of the time. The leader's core was nearly nine tenths b
 A third of a core would explain 96 s. The outside checker also times the kill of the *only* gateway against the target of 15 s, with up to 8 s in which it leaves it down, and that is the same start. This is an inference: we do not know which faults of that run missed their target.
 
 What would shorten it is a cheaper start of the engine, and attempts that do not begin under a leader which is about to hand over. The second would have saved at most 10 of these 37 s.
+
+## The only gateway on a starved core
+
+We then tried the inference. One gateway and two workers of cb0399dc, with 1,500 MB each, trained a tiny model that commits every 20 iterations. The gateway was killed, and started again on one core of an Emerald Rapids Xeon, alone or beside two busy loops, in turn.
+A client asked for the latest version once a second. Four times a second we looked whether any thread of the gateway could run.
+
+| The gateway's share of the core | Leads the catalog | Opens an attempt | Has started | A client sees a further commit | Its processor time by then | Samples with a runnable thread |
+|--:|--:|--:|--:|--:|--:|--:|
+| 97% | 5 s | 12 s | 30 s | 37 s | 36 s | 142 of 144 |
+| 33% | 14 s | 40 s | 131 s | 164 s | 54 s | 628 of 629 |
+| 98% | 5 s | 13 s | 31 s | 40 s | 39 s | 151 of 153 |
+| 33% | 14 s | 36 s | 113 s | 147 s | 49 s | 569 of 570 |
+
+**The gateway waits for nothing but the processor:** no timer, no witness and no disk. The catalog takes a seventh of the time or less. The largest users were the main thread with 8 to 11 s, the two compilers with 11 to 15 s, and the job's driver with 5 to 6 s.
+So 41, 61 and 99 s lie between a whole core and a third of one. We had guessed that the time grows only as the share falls. It grew fourfold for a third, since the starved start also took a third more processor time, and we did not find out why.
+
+The job may have committed before a client could see it, since its attempt opens long before SQL is served. We did not time that. And this shows that a starved start makes such stalls, but the logs that would show that it made those four are still gone.

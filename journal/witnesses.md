@@ -265,3 +265,21 @@ after a 429, 502, 503 or 504, as Trino's clients do. It got no such reply in six
 | Of 30 appends beside training, one a second, the number never answered in time | 19, 14, 17 | 15, 16, 14 |
 
 **So about half of the appends beside training went unanswered, on both builds.** [Admission had refused them](long-stalls.md).
+
+## The last run of the simulation, and the module's size
+
+These ran on the rules as they stand, after vacant seats had begun to save, from seed 0. None lost, forked or misread anything, or stopped without the referee's excuse.
+
+| Kind of schedule | Schedules | Resumes | Old disks | Reads | Needed the operator | On three cores |
+|---|--:|--:|--:|--:|--:|--:|
+| A minority of the gateways forgets | 70,000 | 189,330 | 278,909 | 19,342,357 | 109 | 470 s |
+| Most are resumed or put back, under a binding panel | 70,000 | 1,009,098 | 551,890 | 12,294,107 | 23,091 | 526 s |
+
+**`cluster` was not to grow, and has.** Without imports, comments and blank lines it had 10,830 lines in 45dc9e81, and has 11,220. The command that founds a cluster added 279 lines of all kinds, even panels and pairs 126, and vacant seats that save 73.
+We looked for what the binding panel had made needless, by a search for methods and constants that the product names only once, and by reading the rules for quorums and restarts. We found nothing.
+
+| Candidate | Why it stays |
+|---|---|
+| `Hearing`, and `ColdStart` that calls for it | Only they notice disks that are older than the panel, and a pair of jurors needs them |
+| A panel's core, and rejoining by witnesses | Panels of one or two do not bind, and a gateway may restart beside an absent one. The simulation's controls fail without them |
+| The `Jury` beside the `Panel` | Ratis commits alone on the only gateway, with no follower's reply to hold back. One mechanism for both would be a new protocol, and no deletion |
