@@ -393,7 +393,7 @@ is killed, stopped, wiped or paused. Two of the nodes are only ever paused, so t
 A second cluster, which nothing disturbs, follows the job, and their fingerprints are compared every few minutes and at the end.
 
 It fails if the bits differ or an answer is wrong. It also compares the medians of the second and the last quarter of the night, and fails if a surviving node's threads or open files have grown by a tenth, or
-if its resident memory beside its share of the job, its live heap, its direct buffers, the job's memory on all nodes together, or the disk space that the clients' statements do not explain, has grown by 0.5 MB a minute.
+if its resident memory beside its share of the job (plus all that the job gained), its live heap, its direct buffers, the job's memory on all nodes together, or the disk space that the clients' statements do not explain, has grown by 0.5 MB a minute.
 A minute after the job, no node may hold a byte of its blocks or examples. Appends explain three copies of the blocks of their versions' files and manifests, and each statement 800 bytes in each gateway's audit log, which may grow by no more than that.
 The catalog's log grows until it is cut, so it counts by the rise of its peak, and may never hold over 7,000 entries in closed segments. [The journal](testing.md#a-long-night) says what it found.
 

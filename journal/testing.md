@@ -445,5 +445,10 @@ The system could hold that level only by touching the memory of the largest shar
 
 The night still prints the old figure, without judging it. A night is judged as soon as it ends, and no longer waits for the quiet run to catch up first.
 
+**A second reader** agreed that the old rule was wrong: a share that moves by more than the limit fails a sound node, and hides a leak on the other. But the three rules were not as strict. A node that leaked 400 kB a minute in
+blocks and 400 beside them broke the old rule, and kept all three. So whatever the job gains on all nodes is now added to each surviving node's growth, under the one limit; a job that shrinks earns nothing.
+That also covers blocks which are counted but were never touched. The tenth night began before this, and prints both figures, which must be added by hand.
+The balancer's changes only leave out moves, and the change to the sweeper was taken back whole, so no copy is deleted sooner. This was a reading of the code; no leak was planted.
+
 A trial of six minutes with `--threads 4`, and so with G1, ran on three cores. It had the first of the balancer's fixes, and the one that we took back. Its groups moved five times in the first four minutes, and no node held anything after the job.
 It **failed** on both gateways' memory and on one's live heap, in quarters in which code is still being compiled. Under G1 one gateway's heap moved between 335 and 553 MB, and what counts as its live heap between 152 and 214, so a whole night may fail on that alone.

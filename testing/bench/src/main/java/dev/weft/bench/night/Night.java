@@ -314,12 +314,22 @@ public final class Night implements Callable<Integer> {
             growth.put(name, List.of(gauges.early(name), gauges.late(name)));
         }
         figures.put("medians_of_second_and_last_quarter", growth);
+        double jobRate = gauges.growth("job_kilobytes") / minutesApart;
+        judge(jobRate <= KILOBYTES_A_MINUTE_MAX, "on all nodes together, the job grew by %.0f kB a minute", jobRate);
         for (LocalNode node : cluster.nodes().stream().filter(Faults::survives).toList()) {
             print(
                     "with its share of the job, %s's resident memory grew by %.0f kB a minute",
                     node, gauges.growth(node + ".resident_kilobytes") / minutesApart);
+            // All that the job gained may lie on this node, so the two share one limit.
+            double nodeRate = gauges.growth(node + "." + BESIDE_THE_JOB) / minutesApart + Math.max(0, jobRate);
+            judge(
+                    nodeRate <= KILOBYTES_A_MINUTE_MAX,
+                    "with all that the job gained, %s.%s grew by %.0f a minute",
+                    node,
+                    BESIDE_THE_JOB,
+                    nodeRate);
             for (String gauge :
-                    List.of(BESIDE_THE_JOB, MemoryPart.LIVE_HEAP.gauge(), MemoryPart.DIRECT_BUFFERS.gauge())) {
+                    List.of(MemoryPart.LIVE_HEAP.gauge(), MemoryPart.DIRECT_BUFFERS.gauge())) {
                 double memoryRate = gauges.growth(node + "." + gauge) / minutesApart;
                 judge(memoryRate <= KILOBYTES_A_MINUTE_MAX, "%s.%s grew by %.0f a minute", node, gauge, memoryRate);
             }
@@ -332,8 +342,6 @@ public final class Night implements Callable<Integer> {
                         gauges.late(name));
             }
         }
-        double jobRate = gauges.growth("job_kilobytes") / minutesApart;
-        judge(jobRate <= KILOBYTES_A_MINUTE_MAX, "on all nodes together, the job grew by %.0f kB a minute", jobRate);
         judgeDisks(cluster.gateways(), minutesApart);
     }
 
