@@ -1,6 +1,7 @@
 """Converts between Arrow and pandas where Arrow's own conversion would change a value or lose a column."""
 
 import datetime
+from collections.abc import Callable
 from typing import Any
 
 import pandas
@@ -52,23 +53,34 @@ def from_frame(frame: pandas.DataFrame) -> pyarrow.Table:
 
 
 def _to_array(name: str, values: pandas.Series | pandas.Index) -> pyarrow.Array:
-    if isinstance(values.dtype, pandas.CategoricalDtype) and isinstance(values.dtype.categories, pandas.IntervalIndex):
-        # These are the bins of pandas.cut.
-        values = pandas.Series(values).cat.rename_categories(str)
+    if isinstance(values.dtype, pandas.CategoricalDtype):
+        kinds = values.dtype.categories
+        # Intervals are the bins of pandas.cut.
+        labels = _to_array(name, kinds.map(str) if isinstance(kinds, pandas.IntervalIndex) else kinds)
+        codes = pandas.Categorical(values).codes
+        return labels.take(pyarrow.array(codes, mask=codes < 0))
     try:
         array = pyarrow.array(values, from_pandas=True)
     except (pyarrow.ArrowException, OverflowError, TypeError, ValueError) as failure:
         raise Error(f"the column {name} cannot be written ({failure}); give it one type with astype") from None
-    # Arrow goes by the first object, and would cut off times of day, zones and nanoseconds.
-    if values.dtype == object and _holds_times(array.type):
+    # Arrow goes by the first object, and would cut off times of day, zones, nanoseconds and the fraction of a float16.
+    if values.dtype == object and (
+        _holds(array.type, types.is_temporal) or (_holds(array.type, types.is_integer) and not all(map(_is_whole, values)))
+    ):
         for given, kept in zip(values, array.to_pylist(), strict=True):
             if not _is_same(given, kept):
-                raise Error(f"the column {name} would hold {given} as {kept}; give it one type, as with to_datetime")
+                raise Error(f"the column {name} would hold {given} as {kept}; give it one type with astype or to_datetime")
     return array
 
 
-def _holds_times(kind: pyarrow.DataType) -> bool:
-    return bool(types.is_temporal(kind)) or any(_holds_times(kind.field(part).type) for part in range(kind.num_fields))
+def _holds(kind: pyarrow.DataType, test: Callable[[pyarrow.DataType], bool]) -> bool:
+    return test(kind) or any(_holds(kind.field(part).type, test) for part in range(kind.num_fields))
+
+
+def _is_whole(given: Any) -> bool:
+    """Spares lists of tokens the comparison, which takes half a microsecond a number."""
+    items = given if pandas.api.types.is_list_like(given) else [given]
+    return given is None or (not isinstance(given, dict) and pandas.api.types.infer_dtype(items) in ("integer", "empty"))
 
 
 def _is_same(given: Any, kept: Any) -> bool:

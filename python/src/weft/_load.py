@@ -41,8 +41,8 @@ def load(
 ) -> int:
     if mode not in get_args(Mode):
         raise Error(f"the mode must be create, append or replace, not {mode!r}")
-    if not schema.names or "" in schema.names:
-        raise Error("the data must have columns, each with a name")
+    if not schema.names or "" in schema.names or len(set(schema.names)) < len(schema.names):
+        raise Error(f"the data must have columns, each with a name of its own, but has {schema.names}")
     parts = tuple(table.split(".")) if isinstance(table, str) else table
     if "" in parts or not 1 <= len(parts) <= 3:
         raise Error(f"{table!r} is not TABLE, SCHEMA.TABLE or CATALOG.SCHEMA.TABLE")

@@ -234,6 +234,7 @@ class Refusals(Case):
         db.execute("CREATE TABLE kept (id integer NOT NULL, name varchar(3))")
         db.write("kept", pandas.DataFrame({"NAME": ["a"], "Id": [1.0]}), "append")
         today = datetime.date(2026, 1, 1)
+        noon = datetime.datetime.fromisoformat("2026-01-01 12:00")
         for columns, mode, words in [
             ({"id": [2]}, "create", "already exists"),
             ({"id": [2]}, "upsert", "create, append or replace"),
@@ -243,8 +244,11 @@ class Refusals(Case):
             ({"id": [2], "age": [3]}, "append", "no column named age"),
             ({"id": [2], "ID": [3]}, "replace", "(?i)two columns|more than once|duplicate"),
             ({"id": [2, "x"]}, "replace", "column id cannot be written"),
-            ({"id": [today, datetime.datetime.fromisoformat("2026-01-01 12:00")]}, "replace", "would hold"),
+            ({"id": [today, noon]}, "replace", "would hold"),
             ({"id": [[pandas.Timestamp(1)]]}, "replace", "would hold"),
+            ({"id": pandas.Categorical([today, noon], pandas.Index([today, noon], object))}, "replace", "would hold"),
+            ({"id": pandas.Series([numpy.float16(0.5), 7], dtype=object)}, "replace", "would hold 0.5 as 0"),
+            ({"id": [[numpy.float16(0.5)], [7]]}, "replace", "would hold"),
             ({"id": pandas.period_range(today, periods=1)}, "replace", "pandas.period"),
             ({"id": pandas.to_timedelta(["1ns"])}, "replace", "keeps milliseconds"),
             ({("a", "b"): [1]}, "replace", "several levels"),
@@ -252,6 +256,8 @@ class Refusals(Case):
         ]:
             with self.subTest(words), self.fails(words):
                 db.write("kept", pandas.DataFrame(columns), mode)
+        with self.fails("a name of its own"):
+            db.write("kept", pandas.DataFrame({"index": [1]}, index=["a"]), "replace")
         self.assertEqual(db.execute("TABLE kept"), [[1, "a"]])
 
     def test_a_read_only_reads(self):
