@@ -41,3 +41,25 @@ Zones become UTC, with a warning. `time(9)`, picoseconds and `MATRIX` are refuse
 
 Beside the tests, which lose answers through a proxy, a real gateway was paused during an upload and killed during a write's statement. The first said that nothing was written, the second that the outcome was unknown, and neither left a table.
 Streaming 40 million rows, which are 1,683 MB in Arrow, took 266 MB of the client's memory at most.
+
+## A second person's trial
+
+Four local nodes, with one thread that read five million rows by `arrow`, one by `batches`, and one that appended 300,000 rows at a time. Every key and every append was checked.
+
+| Trial | Outcome |
+|---|---|
+| A worker killed, a worker paused for 9 s, the client's gateway killed | All 4 calls of `arrow` were right. `batches` raised three times, as it says it will, and was right 4 times |
+| Two gateways restarted in turn, after `weft away` | No call failed. Over both trials, all 114 appends were there, once |
+| An upload whose source paused for 150 s | Whole |
+| A reader of `batches` that paused for 100 s, and one for 150 s | Whole, and an error |
+| A folder of Parquet, `tpch`, a view and a missing catalog as targets | The folder's table was created. The rest got the cluster's refusals. Iceberg was not tried |
+| About 50 odd columns of objects, and odd names | Three faults, below |
+
+- **Categories escaped the comparison of objects,** so a timestamp beside a date lost its time of day. Their labels now pass through the same function as any column.
+- **Arrow takes a `float16` beside an integer for an integer,** and wrote 0.5 as 0. Comparing all integers took 5.3 s for ten million in lists; asking pandas first whether they are all whole brings the conversion to 0.4 s for arrays and 1.3 s for lists.
+- An index beside a column named `index` was called a damaged file.
+
+Left as they are: `execute` rounds nanoseconds, as Python's `datetime` must; a boolean beside floats becomes 1.0, and a text beside bytes its UTF-8; Polars' lists of categories are refused.
+
+**Does it restate the server's rules?** No rule of rights, conversion or commit. It repeats the two things above, the upload's path and piece size, and the spelling of an interval, and tests hold each against a real cluster.
+It lowers names itself to look up a table's types, and agreed with the server on `İ`, `ẞ` and a final sigma. Unlike `weft load`, it does not trim the spaces around a column's name.

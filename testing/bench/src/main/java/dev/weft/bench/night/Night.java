@@ -328,8 +328,7 @@ public final class Night implements Callable<Integer> {
                     node,
                     BESIDE_THE_JOB,
                     nodeRate);
-            for (String gauge :
-                    List.of(MemoryPart.LIVE_HEAP.gauge(), MemoryPart.DIRECT_BUFFERS.gauge())) {
+            for (String gauge : List.of(MemoryPart.LIVE_HEAP.gauge(), MemoryPart.DIRECT_BUFFERS.gauge())) {
                 double memoryRate = gauges.growth(node + "." + gauge) / minutesApart;
                 judge(memoryRate <= KILOBYTES_A_MINUTE_MAX, "%s.%s grew by %.0f a minute", node, gauge, memoryRate);
             }
