@@ -50,7 +50,7 @@ public sealed interface DriverCommand {
     /** Ask the planner whether to change to these workers. If so, {@code NodesJoined} or {@code LayoutOutdated} follows. */
     record Reconsider(long attempt, List<NodeProcessId> trusted) implements DriverCommand {}
 
-    /** Stop the attempt's nodes, and give up what they wrote and nobody committed. At a job's end they may judge its result first. */
+    /** Stop the attempt's nodes, and give up what they wrote and nobody committed. */
     record Close(long attempt, String reason) implements DriverCommand {}
 
     /** Cancel the scans for spools, since the job will need no more. They are not answered. */

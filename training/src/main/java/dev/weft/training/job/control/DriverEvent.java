@@ -52,6 +52,9 @@ public sealed interface DriverEvent {
      */
     record Suspect(DriverEvent setback, String reason) implements DriverEvent {}
 
+    /** No more rows are to be scored for the job's end, which is about to be recorded. */
+    record Judged() implements DriverEvent {}
+
     /** @param reason empty if nothing went wrong, but the catalog changed meanwhile */
     record NotEnded(Optional<String> reason, boolean catalogIsAway) implements DriverEvent {}
 

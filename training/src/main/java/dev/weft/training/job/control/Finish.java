@@ -13,17 +13,27 @@ final class Finish {
 
     private final Optional<String> error;
     private boolean judging = true;
+    private OptionalLong openAttempt;
+    private boolean needsNodes;
     private OptionalLong retryAt = OptionalLong.of(Long.MIN_VALUE);
     private OptionalLong failingSince = OptionalLong.empty();
     private Optional<String> setback = Optional.empty();
     private long setbackAt;
 
-    Finish(Optional<String> error) {
+    /** @param needsNodes whether the attempt stays open for the first try, so that its nodes can score the result */
+    Finish(Optional<String> error, OptionalLong openAttempt, boolean needsNodes) {
         this.error = error;
+        this.openAttempt = openAttempt;
+        this.needsNodes = needsNodes;
+    }
+
+    void releaseNodes() {
+        needsNodes = false;
     }
 
     /** Ends the job without judging its result, and without waiting for a try that is under way. */
     void giveUpJudging() {
+        releaseNodes();
         if (judging) {
             judging = false;
             retryAt = OptionalLong.of(Long.MIN_VALUE);
@@ -31,6 +41,7 @@ final class Finish {
     }
 
     void failed(DriverEvent.NotEnded failure, long now) {
+        releaseNodes();
         setback = failure.reason().map(reason -> "Cannot end the job yet: " + reason);
         setbackAt = now;
         retryAt = OptionalLong.of(now + RETRY_MILLIS);
@@ -46,6 +57,10 @@ final class Finish {
     }
 
     void act(long now, List<DriverCommand> commands) {
+        if (!needsNodes) {
+            openAttempt.ifPresent(attempt -> commands.add(new DriverCommand.Close(attempt, "the job is over")));
+            openAttempt = OptionalLong.empty();
+        }
         if (now >= retryAt.orElse(Long.MAX_VALUE)) {
             retryAt = OptionalLong.empty();
             commands.add(judging ? new DriverCommand.End(error) : new DriverCommand.EndUnjudged(error));

@@ -4,6 +4,7 @@ import dev.weft.training.job.protocol.NodeFailure.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Takes a job from attempt to attempt until it ends. Times are in milliseconds, on any clock that never goes back.
@@ -44,7 +45,6 @@ public final class JobStateMachine {
     private boolean handoverIsNear;
     private boolean samplingCancelled;
     private boolean checksSkipped;
-    private boolean nodesAreDone;
     private Optional<String> layoutOutdated = Optional.empty();
     private int failuresInARow;
     private int standstillsInARow;
@@ -116,16 +116,18 @@ public final class JobStateMachine {
                     finish.failed(failure, now);
                 }
             }
-            case DriverEvent.Converged _ -> {
-                nodesAreDone = phase instanceof Running(var attempt) && attempt.isWhole();
-                end(Optional.empty(), commands);
+            case DriverEvent.Judged _ -> {
+                if (phase instanceof Ending(var finish)) {
+                    finish.releaseNodes();
+                }
             }
-            case DriverEvent.FailedForGood(var reason) -> fail(reason, commands);
+            case DriverEvent.Converged _ -> arrive();
+            case DriverEvent.FailedForGood(var reason) -> fail(reason);
             case DriverEvent.Suspect(var cause, var reason) -> {
                 if (!(cause instanceof DriverEvent.InAttempt news) || isCurrent(news)) {
                     learn(cause, now, commands);
                     if (++suspectInARow >= Diagnosis.RECURRENCES_MAX) {
-                        fail(reason, commands);
+                        fail(reason);
                     }
                 }
             }
@@ -173,7 +175,7 @@ public final class JobStateMachine {
             case Awaiting(var _, boolean makingUpChecks) when makingUpChecks && curfew.waitsForOwedChecks() -> {}
             case BackingOff _, Awaiting _ -> {
                 if (!mayStillStart) {
-                    end(Optional.empty(), commands);
+                    end(Optional.empty(), false);
                 }
             }
             case Running(var attempt) -> {
@@ -203,7 +205,7 @@ public final class JobStateMachine {
                 commands.add(new DriverCommand.SkipChecks());
             }
         } else if (attempt.isRestoring() || attempt.isStuck(curfew.patienceWithNodes(), now)) {
-            end(Optional.empty(), commands);
+            end(Optional.empty(), false);
         }
     }
 
@@ -225,8 +227,7 @@ public final class JobStateMachine {
         if (attempt.isOver()) {
             boolean arrived = curfew.hasBegun(now) || attempt.committed() >= goal.version();
             if (!attempt.isRestoring() && (arrived || layoutOutdated.isEmpty())) {
-                nodesAreDone = attempt.isWhole();
-                end(Optional.empty(), commands);
+                arrive();
             } else {
                 close(attempt, layoutOutdated.orElse("a committed version has been computed again"), now, commands);
             }
@@ -238,7 +239,7 @@ public final class JobStateMachine {
     private void recover(Attempt attempt, Attempt.Breakdown breakdown, long now, List<DriverCommand> commands) {
         if (breakdown.kind() == Kind.DIVERGED
                 || (breakdown.kind() == Kind.UNEXPECTED && ++unexpectedInARow == UNEXPECTED_FAILURES_MAX)) {
-            end(Optional.of(breakdown.reason()), commands);
+            end(Optional.of(breakdown.reason()), false);
             return;
         }
         failures.record(now);
@@ -275,33 +276,33 @@ public final class JobStateMachine {
     }
 
     /** Fails the job. If it has ended well, and only its result cannot be judged, that is left unpublished instead. */
-    private void fail(String reason, List<DriverCommand> commands) {
+    private void fail(String reason) {
         if (phase instanceof Ending(var finish)) {
             finish.giveUpJudging();
         } else {
-            end(Optional.of(reason), commands);
+            end(Optional.of(reason), false);
         }
     }
 
-    private void end(Optional<String> error, List<DriverCommand> commands) {
+    /** Ends the job at a commit. If its nodes are well, they score the result. */
+    private void arrive() {
+        boolean whole = phase instanceof Running(var attempt) && attempt.isWhole();
+        end(Optional.empty(), whole && goal.validateEvery() != JobGoal.NONE);
+    }
+
+    private void end(Optional<String> error, boolean needsNodes) {
         if (phase instanceof Ending) {
             return;
         }
-        if (phase instanceof Running(var attempt)) {
-            commands.add(new DriverCommand.Close(attempt.number(), "the job is over"));
-        }
-        Finish finish = new Finish(error);
+        OptionalLong open =
+                phase instanceof Running(var attempt) ? OptionalLong.of(attempt.number()) : OptionalLong.empty();
+        Finish finish = new Finish(error, open, needsNodes);
         phase = new Ending(finish);
         suspectInARow = 0;
         curfew.forgetWork();
         if (checksSkipped) {
             finish.giveUpJudging();
         }
-    }
-
-    /** Whether the job has ended with a commit on nodes that are well, so that they can score its result before they are closed. */
-    public boolean hasNodesToJudgeOn() {
-        return nodesAreDone && !checksSkipped;
     }
 
     /** Whether another driver could take over without computing an iteration again. */

@@ -222,9 +222,7 @@ final class Driver implements AutoCloseable {
             case DriverCommand.Reconsider reconsider -> group.start(() -> reconsider(current, reconsider));
             case DriverCommand.Close(var _, var reason) -> {
                 LOG.info("Job %d closes attempt %d: %s", job.id(), attempt, reason);
-                if (!jobStateMachine.hasNodesToJudgeOn() || goal.validateEvery() == JobGoal.NONE) {
-                    closeAttempt();
-                }
+                closeAttempt();
             }
             case DriverCommand.Doubt(var node) -> cluster.membership().doubt(node);
             case DriverCommand.Accuse(var node, var deed) ->
@@ -232,7 +230,7 @@ final class Driver implements AutoCloseable {
             case DriverCommand.CancelSampling _ -> sampling.cancel();
             case DriverCommand.SkipChecks _ -> skippingChecks = true;
             case DriverCommand.End(var error) ->
-                end(error, (finisher, run) -> finisher.finish(run, error, this::closeAttempt));
+                end(error, (finisher, run) -> finisher.finish(run, error, () -> handle(new DriverEvent.Judged())));
             case DriverCommand.EndUnjudged(var error) ->
                 end(error, (finisher, run) -> finisher.finishUnjudged(run, error));
         }
@@ -311,7 +309,7 @@ final class Driver implements AutoCloseable {
                 && current.equals(running)
                 && current.resumePoint().restoring().isEmpty()) {
             endIsPrepared = true;
-            errands.start(() -> ender.scorePublished(rows));
+            setbacks.tryAhead(errands, () -> ender.scorePublished(rows));
         }
     }
 
@@ -377,12 +375,8 @@ final class Driver implements AutoCloseable {
                 errands,
                 () -> {
                     ender.noteOnce(error, latest);
-                    try {
-                        if (ender.tryToEnd(attempt, finish)) {
-                            close();
-                        }
-                    } finally {
-                        closeAttempt();
+                    if (ender.tryToEnd(attempt, finish)) {
+                        close();
                     }
                     return new DriverEvent.NotEnded(Optional.empty(), false);
                 },
@@ -390,7 +384,7 @@ final class Driver implements AutoCloseable {
                         Optional.of(Setbacks.reasonOf(failure)), failure instanceof CatalogUnavailable));
     }
 
-    private synchronized void closeAttempt() {
+    private void closeAttempt() {
         scoring.withdraw();
         if (running != null) {
             running.close();

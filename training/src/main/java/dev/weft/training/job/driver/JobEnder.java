@@ -54,13 +54,9 @@ final class JobEnder {
     void scorePublished(FileRef rows) {
         Snapshot snapshot = cluster.catalog().latest();
         Model model = job.recipe().orElseThrow().model();
-        try {
-            Versions.published(snapshot, model)
-                    .filter(version -> !job.trainsTrial() && !job.hasMade(version))
-                    .ifPresent(version -> validator.loss(Versions.definedFor(snapshot, model, version), version, rows));
-        } catch (RuntimeException e) {
-            LOG.debug(e, "Job %d leaves its published version to be scored at its end", job.id());
-        }
+        Versions.published(snapshot, model)
+                .filter(version -> !job.trainsTrial() && !job.hasMade(version))
+                .ifPresent(version -> validator.loss(Versions.definedFor(snapshot, model, version), version, rows));
     }
 
     /** Returns whether the job's driver has nothing more to do. */

@@ -1,7 +1,6 @@
 package dev.weft.training.job.driver;
 
 import dev.weft.training.job.control.ActivityWatch;
-import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.DriverCommand;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.control.JobGoal;
@@ -45,16 +44,7 @@ final class JobSampling {
         }
         sampledEarly = true;
         long until = goal.lastReachable(from, millis.orElse(0), now);
-        errands.start(() -> {
-            try {
-                activityWatch.during(() -> jobFeeds.spool(resumePoint.recipe(), from, until));
-            } catch (RuntimeException e) {
-                // The attempt's own request tries again, and reports its failure.
-                if (!errands.isCancelled()) {
-                    setbacks.log(Diagnosis.of(e), e);
-                }
-            }
-        });
+        setbacks.tryAhead(errands, () -> activityWatch.during(() -> jobFeeds.spool(resumePoint.recipe(), from, until)));
     }
 
     DriverEvent sample(RunningAttempt attempt, DriverCommand.Sample sample) {

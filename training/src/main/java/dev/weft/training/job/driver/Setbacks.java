@@ -33,8 +33,21 @@ final class Setbacks {
         };
     }
 
+    /** Starts work that a command will do again if it fails here, so its failure is only logged. */
+    void tryAhead(Errands group, Runnable work) {
+        group.start(() -> {
+            try {
+                work.run();
+            } catch (RuntimeException e) {
+                if (!group.isCancelled()) {
+                    log(Diagnosis.of(e), e);
+                }
+            }
+        });
+    }
+
     /** Logs a failure, unless it is the same as the last. */
-    void log(Diagnosis diagnosis, Throwable failure) {
+    private void log(Diagnosis diagnosis, Throwable failure) {
         if (!diagnosis.reason().equals(lastLogged)) {
             lastLogged = diagnosis.reason();
             if (diagnosis.outlook() == Diagnosis.Outlook.SUSPECT) {

@@ -3,6 +3,7 @@ package dev.weft.training.job.control;
 import static dev.weft.training.job.control.JobGoal.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -281,6 +282,25 @@ final class JobEndingTest {
 
         assertThat(world.now / 1_000).isEqualTo(endsAtSecond);
         assertThat(world.attempt).isEqualTo(attempts);
+    }
+
+    @Test
+    void nodesStayOnlyForTheFirstTryToScoreTheResult() {
+        for (DriverEvent last : List.of(
+                new DriverEvent.Judged(),
+                new DriverEvent.NotEnded(Optional.of("no quorum"), true),
+                new DriverEvent.FailedForGood("unreadable"))) {
+            World world = new World(3, new JobGoal(CHECK_EVERY + 2, NONE, SELDOM, CHECK_EVERY));
+            world.runToTheEnd();
+            world.runFor(SETTLED_MILLIS);
+            assertThat(world.crew).hasSize(3);
+
+            world.tell(last);
+            assertThat(world.crew).as("after %s", last).isEmpty();
+        }
+        World withoutHoldout = new World(3, new JobGoal(CHECK_EVERY, NONE, SELDOM));
+        withoutHoldout.runToTheEnd();
+        assertThat(withoutHoldout.crew).isEmpty();
     }
 
     @Test

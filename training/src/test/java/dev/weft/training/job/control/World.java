@@ -173,7 +173,8 @@ final class World {
     }
 
     private void obey(DriverCommand command) {
-        if (end.isPresent()) {
+        boolean releasesNodes = command instanceof DriverCommand.Close && !crew.isEmpty();
+        if (end.isPresent() && !releasesNodes) {
             assertThat(command)
                     .as("commands after the end")
                     .isInstanceOfAny(DriverCommand.End.class, DriverCommand.EndUnjudged.class);
@@ -204,6 +205,7 @@ final class World {
             case DriverCommand.End ending -> end = Optional.of(ending);
             case DriverCommand.ReleaseSpools(long before) -> assertThat(before).isLessThanOrEqualTo(committed() + 1);
             case DriverCommand.EndUnjudged(var error) -> {
+                assertThat(crew).as("nodes that have nothing to score").isEmpty();
                 end = Optional.of(new DriverCommand.End(error));
                 unjudged = true;
             }
