@@ -1,14 +1,11 @@
 package dev.weft.training.model;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.language.network.ClassShares;
-import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.PredictionTarget.ClassSize;
 import dev.weft.training.source.ClassChances;
-import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Locale;
@@ -20,9 +17,8 @@ import java.util.SortedMap;
  * The option {@code class_chances}.
  *
  * @param shares as they were when the model was created. A statement does not give them
- * @param ofRows the shares without weights, by which the classes are paced. Empty unless the model was created with equal chances and a rare class
  */
-public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<ClassShares> ofRows) {
+public record ClassDrawing(ClassChances chances, ClassShares shares) {
     static final String NAME = "class_chances";
 
     /** Each class that is named has an order and a window of its own. */
@@ -49,7 +45,7 @@ public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclud
             return Optional.empty();
         }
         return Optional.of(new ClassDrawing(
-                values.isText(NAME) ? named(values.text(NAME).orElseThrow()) : given(values), ClassShares.UNKNOWN, Optional.empty()));
+                values.isText(NAME) ? named(values.text(NAME).orElseThrow()) : given(values), ClassShares.UNKNOWN));
     }
 
     private static ClassChances named(String text) {
@@ -96,7 +92,7 @@ public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclud
     static Map<String, Object> recipeFor(
             ModelOptions options, PredictionTarget.Classes classes, Map<String, Object> given) {
         Map<String, Object> changes = new HashMap<>();
-        if (!OptimizerOptions.leaveTheChoice(given)) {
+        if (!options.drawsByClass() || !OptimizerOptions.leaveTheChoice(given)) {
             return changes;
         }
         if (starvesMuon(options, classes)) {
@@ -129,12 +125,6 @@ public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclud
         return Math.min(usual, Math.round(later * Math.max(DECAY_MIN, Math.max(thinned, byShare))));
     }
 
-    /** The hidden layers then learn from the rare rows alone, and slowing only their last weights does not help. */
-    static boolean hasOneCommonClass(ModelOptions options, PredictionTarget.Classes classes) {
-        DoubleSummaryStatistics rows = rowsInABatch(options, classes);
-        return rows.getSum() - rows.getMax() < RARE_ROWS_ENOUGH;
-    }
-
     static boolean starvesMuon(ModelOptions options, PredictionTarget.Classes classes) {
         return options.optimization().orElseThrow().optimizer() == Optimizer.MUON
                 && rowsInABatch(options, classes).getMin() < RARE_ROWS_ENOUGH;
@@ -147,18 +137,6 @@ public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclud
                 .filter(size -> size.rows() > 0)
                 .mapToDouble(size -> size.rows() / all * options.batchSize())
                 .summaryStatistics();
-    }
-
-    static Optional<ClassShares> sharesOfRows(PredictionTarget.Classes classes) {
-        return Optional.of(classes.fitted().stream().mapToDouble(ClassSize::rows).toArray())
-                .filter(rows -> Arrays.stream(rows).sum() > 0)
-                .map(ClassShares::of);
-    }
-
-    StandardNetwork.Classes inNetwork(int batchSize) {
-        return isUnequal() || ofRows.isPresent()
-                ? new StandardNetwork.Classes(isUnequal(), shares, ofRows.map(rows -> rows.logPaces(batchSize)))
-                : StandardNetwork.Classes.ALIKE;
     }
 
     boolean isUnequal() {

@@ -73,7 +73,7 @@ public record ModelDefinition(
     }
 
     /**
-     * A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise. If it is not, its rare classes are paced.
+     * A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise.
      *
      * @param given the options that its statement names
      */
@@ -84,14 +84,7 @@ public record ModelDefinition(
         }
         boolean suited = options.drawing().isEmpty() && ClassDrawing.suits(encoding);
         ModelDefinition drawn = suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this;
-        if (!drawn.options.drawsByClass()
-                && ClassDrawing.sharesOfRows(classes).filter(rows -> rows.hasRareClass(options.batchSize())).isPresent()) {
-            Map<String, Object> changes = ClassDrawing.suits(encoding) && ClassDrawing.hasOneCommonClass(options, classes)
-                    ? ClassDrawing.recipeFor(options, classes, given)
-                    : Map.of();
-            return reshaped(changes).reshaped(Map.of(ClassDrawing.NAME, "equal")).startingAtSharesOf(classes, true);
-        }
-        return drawn.reshaped(drawn.options.drawsByClass() ? ClassDrawing.recipeFor(drawn.options, classes, given) : Map.of())
+        return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
                 .startingAtSharesOf(encoding);
     }
 
@@ -102,14 +95,10 @@ public record ModelDefinition(
                 || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
             return this;
         }
-        return startingAtSharesOf(classes, options.drawing().get().ofRows().isPresent());
-    }
-
-    private ModelDefinition startingAtSharesOf(PredictionTarget.Classes classes, boolean paced) {
         // Biases that start at 0 overrate a rare class for thousands of steps, which makes up for what Muon misses.
-        boolean atZero = classes.fitted().isEmpty() || (!paced && ClassDrawing.starvesMuon(options, classes));
+        boolean atZero = classes.fitted().isEmpty() || ClassDrawing.starvesMuon(options, classes);
         ModelOptions started =
-                options.startingAt(atZero ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()), ClassDrawing.sharesOfRows(classes).filter(_ -> paced));
+                options.startingAt(atZero ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()));
         return new ModelDefinition(
                 started, source, started.expansion().orElseThrow(), transform, evenTies, precisionByWidth);
     }

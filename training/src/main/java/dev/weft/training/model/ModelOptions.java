@@ -287,10 +287,10 @@ public record ModelOptions(
         }
         values.putAll(changes);
         return from(values, network.isEmpty())
-                .startingAt(drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN), drawing.flatMap(ClassDrawing::ofRows));
+                .startingAt(drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN));
     }
 
-    ModelOptions startingAt(ClassShares shares, Optional<ClassShares> ofRows) {
+    ModelOptions startingAt(ClassShares shares) {
         return new ModelOptions(
                 label,
                 id,
@@ -312,7 +312,7 @@ public record ModelOptions(
                 precision,
                 sampleWeight,
                 ownQuantile,
-                drawing.map(byClass -> new ClassDrawing(byClass.chances(), shares, ofRows)));
+                drawing.map(byClass -> new ClassDrawing(byClass.chances(), shares)));
     }
 
     public ClassChances classChances() {
@@ -377,7 +377,7 @@ public record ModelOptions(
                 precision,
                 sampleWeight,
                 quantile(),
-                drawing.map(byClass -> new ClassDrawing(byClass.chances(), ClassShares.UNKNOWN, Optional.empty())));
+                drawing.map(byClass -> new ClassDrawing(byClass.chances(), ClassShares.UNKNOWN)));
     }
 
     /** What a regression estimates, or 0 for the mean. */
@@ -429,6 +429,6 @@ public record ModelOptions(
                         new StandardNetwork.Embedding(
                                 inputs.sparseInputs(), inputs.embeddingSize().orElse(0)),
                         inputs.series().size()),
-                drawing.map(byClass -> byClass.inNetwork(batchSize)).orElse(StandardNetwork.Classes.ALIKE)));
+                drawing.filter(ClassDrawing::isUnequal).map(ClassDrawing::shares)));
     }
 }

@@ -15,11 +15,6 @@ public record ClassShares(List<Stretch> stretches) {
     /** Only so many of the largest classes have shares of their own in the program's text. The others get their mean. */
     private static final int LISTED_MAX = 64;
 
-    /** A class with so many rows in a batch keeps the whole pace. More would slow a long tail that is nearly certain. */
-    private static final int ROWS_ENOUGH = 4;
-
-    private static final double LOG_PACE_MIN = -3.5;
-
     /** Neighbouring classes with the same share. */
     public record Stretch(int classes, double logShare) {}
 
@@ -39,24 +34,6 @@ public record ClassShares(List<Stretch> stretches) {
             stretches.add(new Stretch(joins ? stretches.removeLast().classes + 1 : 1, logShare));
         }
         return new ClassShares(List.copyOf(stretches));
-    }
-
-    /** Whether a class is so rare that it gets under half the pace. */
-    public boolean hasRareClass(int batchSize) {
-        return logPaces(batchSize).stretches.stream().anyMatch(stretch -> stretch.logShare < -StrictMath.log(2));
-    }
-
-    /**
-     * The logarithms of the factors by which each class's last weights move more slowly. Adam would move them at full speed, although
-     * their gradient is mostly noise, and the average of noisy logits gives too low a probability. A class of average size keeps
-     * the whole pace, however many there are. See journal/drawing-by-class.md.
-     */
-    public ClassShares logPaces(int batchSize) {
-        int classes = stretches.stream().mapToInt(Stretch::classes).sum();
-        double enough = StrictMath.log(Math.min(1.0 / classes, (double) ROWS_ENOUGH / batchSize));
-        return new ClassShares(stretches.stream()
-                .map(stretch -> new Stretch(stretch.classes, Math.clamp((stretch.logShare - enough) / 2, LOG_PACE_MIN, 0)))
-                .toList());
     }
 
     /** One row, as an expression. Classes that a model gains later have 0. */

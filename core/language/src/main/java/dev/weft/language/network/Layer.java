@@ -20,14 +20,9 @@ import java.util.Set;
  * @param inner whether it is a matrix with a layer before it and another after it
  * @param bias for the matrix of a hidden layer and for its bias, the family of that bias, if both have the same indices
  *     and the family has a next layer
- * @param paced whether the program gives factors for Adam's steps in it
  */
-record Layer(int width, boolean inner, Optional<String> bias, boolean paced) {
+record Layer(int width, boolean inner, Optional<String> bias) {
     static final Layer OTHER = new Layer(0, false, Optional.empty());
-
-    Layer(int width, boolean inner, Optional<String> bias) {
-        this(width, inner, bias, false);
-    }
 
     /** Reads them from the forward pass of a program whose LOSS is what it minimizes. Every slot has one, in their order. */
     static SequencedMap<Slot, Layer> allOf(Program program) {
@@ -95,8 +90,8 @@ record Layer(int width, boolean inner, Optional<String> bias, boolean paced) {
         return Optional.empty();
     }
 
-    Layer settled(Set<String> trained, boolean hasPace) {
-        return new Layer(width, inner, bias.filter(trained::contains), hasPace);
+    Layer withBiasAmong(Set<String> trained) {
+        return new Layer(width, inner, bias.filter(trained::contains));
     }
 
     /** What has a row for each example, and has been through a product. */

@@ -38,7 +38,6 @@ public final class Minimization {
     private static final String MOMENT = "_moment";
     private static final String LIVE = "_live";
     private static final String PENDING = "_pending";
-    static final String PACE = "_adam_pace";
     static final String GRADIENT = "_gradient";
     private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\s*,");
 
@@ -63,7 +62,7 @@ public final class Minimization {
         if (program.minimize().isEmpty()) {
             return next.apply(program);
         }
-        if (treatsAllTablesAlike(program, options) && !options.averages()) {
+        if (options.treatsAllTablesAlike() && !options.averages()) {
             return expand(program, options, signature, new LinkedHashMap<>(), next);
         }
         // A first, plain expansion shows the layers. It also finds the program's mistakes, while no name has been
@@ -90,20 +89,6 @@ public final class Minimization {
         } catch (ProgramException e) {
             throw minimization.added.atItsOrigin(e);
         }
-    }
-
-    private static boolean treatsAllTablesAlike(ProgramText program, Optimization options) {
-        return options.treatsAllTablesAlike() && pacedTables(program).isEmpty();
-    }
-
-    /** Those for which the program has a pace, as {@code w[3]} for {@code w_adam_pace[i:1...][3]}. */
-    private static Set<String> pacedTables(ProgramText program) {
-        return program.definitions().stream()
-                .map(RecursiveDefinition::head)
-                .filter(head -> head.family().endsWith(PACE))
-                .map(head -> head.family().substring(0, head.family().length() - PACE.length())
-                        + head.brackets().stream().skip(1).map(IndexBracket::toString).collect(Collectors.joining()))
-                .collect(Collectors.toSet());
     }
 
     /** The family that holds the optimizer's first or second moment of another. */
@@ -149,12 +134,11 @@ public final class Minimization {
             added.define(tables, comment + "$W_gradient[$I:1...]$P AS (GRADIENT(%s, $W[$I-1]$X))", loss);
         }
         Set<String> families = trained.stream().map(TrainedTables::family).collect(Collectors.toSet());
-        Set<String> paced = pacedTables(program);
-        layers.replaceAll((slot, layer) -> layer.settled(families, paced.contains(slot.toString())));
+        layers.replaceAll((_, layer) -> layer.withBiasAmong(families));
         OptimizerSteps steps = new OptimizerSteps(
                 options, added, layers.values().stream().filter(Layer::inner).count());
         steps.prepare(trained);
-        (treatsAllTablesAlike(program, options) || layers.isEmpty() ? trained : byLayer(trained, layers))
+        (options.treatsAllTablesAlike() || layers.isEmpty() ? trained : byLayer(trained, layers))
                 .forEach(steps::update);
 
         List<RecursiveDefinition> definitions = new ArrayList<>(program.definitions());

@@ -131,23 +131,14 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
                         gradient,
                         "0.999 * p.m + 0.001 * g.m * g.m");
                 String shrunk = decoupled ? "(1 - %s * %s) * p.m".formatted(rate, options.weightDecay()) : "p.m";
-                String momentum = tables.layer().paced() ? "$W" + added.unusedEnding("_paced") : first;
-                if (tables.layer().paced()) {
-                    added.define(tables, "%s[$I:1...]$P AS (%s[$I]$X%s)", momentum, first, pace(tables));
-                }
                 added.define(tables, """
                         $W[$I:1...]$P AS (
                             SELECT r, c, %s - %s / (1 - pow(0.9, $I))
                                 * (u.m / (sqrt(v.m) / sqrt(1 - pow(0.999, $I)) + 1e-8)) AS m
-                            FROM %s$X p JOIN %s[$I]$X u USING (r, c)
-                                JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate, start, momentum);
+                            FROM %s$X p JOIN $W_moment1[$I]$X u USING (r, c)
+                                JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate, start);
             }
         }
-    }
-
-    /** The factor of Adam's step, if the program has one. */
-    private static String pace(TrainedTables tables) {
-        return tables.layer().paced() ? " * $W" + Minimization.PACE + "[$I]$X" : "";
     }
 
     /** Defines the tables as they are after their {@link #revival}, and returns that family. */
@@ -254,7 +245,7 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
                     case ADAM, ADAMW, MUON ->
                         "(%s / (1 - pow(0.9, ($I + 1) / 2))\n        / (sqrt(%s) / sqrt(1 - pow(0.999, ($I + 1) / 2)) + 1e-8)%s)"
                                 .formatted(
-                                        provisionalMoment(tables, 1, 0.9, 0.1, gradient) + pace(tables),
+                                        provisionalMoment(tables, 1, 0.9, 0.1, gradient),
                                         provisionalMoment(tables, 2, 0.999, 0.001, gradient + " * " + gradient),
                                         options.optimizer() == StandardNetwork.Optimizer.ADAMW
                                                 ? "\n        + %s * $W[$I-1]$X".formatted(options.weightDecay())

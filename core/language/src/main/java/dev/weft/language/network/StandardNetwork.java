@@ -114,26 +114,15 @@ public final class StandardNetwork {
         }
     }
 
-    /**
-     * What a classifier's program knows of its classes.
-     *
-     * @param drawn whether they may be drawn with unequal chances
-     * @param start the last biases
-     * @param logPaces of the last weights
-     */
-    public record Classes(boolean drawn, ClassShares start, Optional<ClassShares> logPaces) {
-        public static final Classes ALIKE = new Classes(false, ClassShares.UNKNOWN, Optional.empty());
-    }
-
     private final Options options;
     private final NetworkDesign design;
-    private final Classes classes;
+    private final Optional<ClassShares> byClass;
     private final int layers;
     private final List<String> definitions = new ArrayList<>();
     private final List<String> trained = new ArrayList<>(List.of(WEIGHTS, BIASES));
 
-    private StandardNetwork(Options options, Classes classes) {
-        this.classes = classes;
+    private StandardNetwork(Options options, Optional<ClassShares> byClass) {
+        this.byClass = byClass;
         this.options = options;
         this.design = options.design();
         this.layers = options.hidden().size() + 1;
@@ -141,11 +130,12 @@ public final class StandardNetwork {
 
     /** The text that follows {@code USING RECURSIVE}. The optimizer's options are not in it. */
     public static String forwardPass(Options options) {
-        return forwardPass(options, Classes.ALIKE);
+        return forwardPass(options, Optional.empty());
     }
 
-    public static String forwardPass(Options options, Classes classes) {
-        return new StandardNetwork(options, classes).write();
+    /** @param byClass is present if the classes may be drawn with unequal chances */
+    public static String forwardPass(Options options, Optional<ClassShares> byClass) {
+        return new StandardNetwork(options, byClass).write();
     }
 
     /** The forward pass with the optimizer written out, so that it needs no options beside it. */
@@ -181,7 +171,7 @@ public final class StandardNetwork {
             case REGRESSION -> regression();
         };
         return String.join(",\n", definitions).indent(4).replaceAll("(?m)^ +$", "") + "MINIMIZE cost[i] OVER "
-                + String.join(", ", trained) + (classes.drawn() ? " LOSS natural_cost[i]" : "") + " PREDICT "
+                + String.join(", ", trained) + (byClass.isPresent() ? " LOSS natural_cost[i]" : "") + " PREDICT "
                 + prediction;
     }
 
@@ -189,18 +179,12 @@ public final class StandardNetwork {
         List<String> hidden = options.hidden().stream().map(String::valueOf).toList();
         String inputs = byLayer(Stream.concat(Stream.of("feature_width"), hidden.stream()));
         String outputs = byLayer(Stream.concat(hidden.stream(), Stream.of("label_width")));
-        String random = """
-                random_blocks(
+        define("""
+                -- Version 0
+                weights[0][l:1...$L] AS (
+                    SELECT r, c, m FROM TABLE(random_blocks(
                         %s, %s,
-                        stream => l, scale => sqrt(%s))""".formatted(inputs, outputs, variance(inputs, outputs));
-        int lastPlain = classes.logPaces().isPresent() ? layers - 1 : layers;
-        if (lastPlain > 0) {
-            define("-- Version 0\nweights[0][l:1...%d] AS (\n    SELECT r, c, m FROM TABLE(%s))", lastPlain, random);
-        }
-        classes.logPaces().ifPresent(paces -> {
-            define("-- Rare classes start smaller and move more slowly\nweights[0][l:$L...$L] AS (\n    %s * exp(%s))", random, paces.text());
-            define("weights%s[i:1...][$L] AS (exp(%s))", Minimization.PACE, paces.text());
-        });
+                        stream => l, scale => sqrt(%s))))""", inputs, outputs, variance(inputs, outputs));
         boolean drawsBiases = options.embedding().inputs() > 0 && layers > 1;
         if (drawsBiases) {
             // Vectors start at zero. With keys alone and no bias, every ReLU would sit at 0, where it has no slope.
@@ -208,7 +192,7 @@ public final class StandardNetwork {
                     "biases[0][1] AS (\n    SELECT r, c, m FROM TABLE(random_blocks(1, %s, stream => %d, scale => %s)))",
                     hidden.getFirst(), layers + 1, FIRST_BIAS_SCALE);
         }
-        Optional<ClassShares> shares = Optional.of(classes.start()).filter(known -> !known.equals(ClassShares.UNKNOWN));
+        Optional<ClassShares> shares = byClass.filter(known -> !known.equals(ClassShares.UNKNOWN));
         int firstZero = drawsBiases ? 2 : 1;
         int lastZero = shares.isPresent() ? layers - 1 : layers;
         if (firstZero <= lastZero) {
@@ -367,7 +351,7 @@ public final class StandardNetwork {
 
     private String crossEntropy() {
         define("\n-- Softmax and mean cross-entropy\nprobabilities[i:1...] AS (softmax(z[i][$L]))");
-        if (!classes.drawn()) {
+        if (byClass.isEmpty()) {
             cost("cost", "cross_entropy(z[i][$L], labels[i])");
         } else {
             cost(
