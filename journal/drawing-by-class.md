@@ -242,6 +242,63 @@ So the price is that a sharp label is learned about a third as fast. After 400 s
 - **Counts.** A model with 640 rare rows had 3 thinned batches and 250 equal ones, and was then cloned and thinned again. It got exactly the two batches that were left, and the same bits whether the equal ones were one job or three.
 - **A class of 0.12% beside two common ones** got 0.56, 1.04 and 0.86 of its rate after 100, 400 and 1,000 steps, and with another seed 0.20, 1.24 and 0.46. With `'auto'` it got 1.17, 1.03 and 0.88, and 0.81, 1.19 and 0.63. So it swings both ways, and that option only narrows it.
 
+## A slower pace for each rare class
+
+We supposed that noise moves a rare class's logit at full speed, because Adam normalises its column of the last layer. So we started the last biases at the log shares, and multiplied that column's first values and its steps by the root of its rows in a batch over some number, which we call enough.
+These are means of four to eight seeds in NumPy, in batches of 256 from 200,000 rows. The rare class has about 0.12%, beside two common ones. The last column is the loss on poker hands.
+
+| Variant | A noisy label: predicted over actual after 100, 400, 800 and 1,600 steps | Poker after 400 and 1,600 |
+|---|---|---|
+| The defaults | 0.85, 0.97, 1.02, 1.00 | 0.31, 0.016 |
+| The shares alone | 1.16, 0.89, 0.90, 0.88 | 0.13, 0.009 |
+| And rare columns that start at 0 | 1.12, 0.90, 0.92, 0.88 | 0.13, 0.011 |
+| A pace, with 16 rows enough | 0.89, 0.99, 1.03, 0.98 | 0.16, 0.036 |
+| The same, as a factor in the forward pass | 0.89, 0.96, 0.99, 1.00 | 0.16, 0.036 |
+| The same, without the root | 0.83, 0.95, 1.01, 1.01 | 0.19, 0.058 |
+| With 4 enough | 0.93, 0.97, 1.02, 0.94 | 0.14, 0.028 |
+| The same, from columns of the usual size | 1.04, 0.89, 0.97, 0.92 | 0.14, 0.024 |
+| With 2 enough | 0.97, 0.93, 0.99, 0.93 | 0.13, 0.022 |
+| The same, with last biases 5 times as fast | 1.04, 0.94, 0.98, 0.93 | 0.14, 0.023 |
+| With 1 enough | 1.06, 0.91, 0.97, 0.91 | 0.13, 0.018 |
+
+We built it with 4 ("Slow the last weights of rare classes that are not thinned"). That also gave `'equal'` Adam at the lower rate, if it had one common class. These are means of four seeds in Weft, and of two for poker.
+
+| Label | Before, after 100, 200, 400, 800 and 1,600 steps | With the pace |
+|---|---|---|
+| Noisy | 0.77, 1.28, 1.06, 0.97, 0.81 | 0.92, 1.00, 1.00, 1.04, 0.99 |
+| The common classes are certain | 0.51, 0.97, 0.65, 0.57, 0.50 | 0.39, 0.93, 0.81, 0.73, 0.66 |
+| The rare class is nearly certain | 1.03, 0.88, 1.14, 0.96, 0.97 | 0.99, 1.39, 1.36, 1.02, 1.04 |
+| Two classes, `'equal'` | 0.68, 0.79, 0.72, 0.82, 0.56 | 0.70, 0.64, 0.64, 0.83, 0.77 |
+| The loss on poker hands | 0.97, 0.89, 0.31, 0.076, 0.022 | 0.94, 0.66, 0.15, 0.070, 0.031 |
+
+So it cures one label of four and harms another, and we took it out again. Our mistake was to try it only on labels that NumPy's defaults got nearly right.
+A class's probability depends on its logit less the log of the sum of all exponentials. Where the common classes are certain, that second term is large and noisy, and the rare column has no say in it.
+
+## Calibrating the average
+
+Nothing in training looks at what the averaged weights predict, so nothing holds their probabilities to the labels. This does, and **is not built:**
+
+1. The last biases start at the log shares.
+2. Each batch also goes forward through the averaged weights, before they have learned from it. A running mean of their probabilities gives the newest batch a share of 20 over the iteration, from 1 down to 0.01.
+3. A running mean of the labels starts at the shares, and gives the newest batch 0.001. So it follows a table that drifts.
+4. Predictions add the log of the second mean over the first to the average's last biases. The live weights never see it.
+
+These are means of eight seeds in NumPy, all with Muon at the usual rate.
+
+| Label | The defaults, after 100, 200, 400, 800 and 1,600 steps | Calibrated | Last loss |
+|---|---|---|---|
+| Noisy | 0.85, 1.07, 0.97, 1.02, 1.00 | 1.01, 1.00, 0.95, 0.97, 1.01 | 0.5030, 0.5032 |
+| The common classes are certain | 0.80, 0.92, 0.74, 0.69, 0.67 | 0.98, 0.98, 0.92, 0.97, 0.98 | 0.0271, 0.0269 |
+| The rare class is nearly certain | 0.83, 0.83, 0.95, 1.07, 0.98 | 0.96, 1.03, 1.13, 1.02, 0.95 | 0.4961, 0.4963 |
+| Two classes | 0.70, 0.70, 0.76, 0.85, 0.83 | 1.00, 0.94, 0.97, 0.99, 0.98 | 0.0090, 0.0085 |
+| Poker's four rarest together | 1.07, 1.02, 0.77, 0.71, 0.78 | 1.00, 1.01, 0.95, 0.94, 0.91 | 0.0175, 0.0109 |
+
+The shares bring the lower loss, and the calibration the rates: where the common classes are certain, the shares alone gave 0.86, 0.83, 0.61, 0.61 and 0.60. A share of 8 over the iteration, down to 1/300, lagged: 0.89 to 1.11.
+On that label, rare biases ten times as fast changed nothing. A softmax among the common classes first, with the pace, gave 0.88 to 1.03, but would change what the weights mean.
+
+The price is a second forward pass, up to a third more arithmetic, for models with such a class. `Minimization.averaged` must write it, since a program's own definitions read the live weights.
+It must leave out dropout, count weights and chances, and keep both means through a refit, a widening and an import. It cannot help once rows repeat and are learned by heart, which the trials above barely reach.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
