@@ -88,7 +88,7 @@ An absent leader hands over without waiting for its piece, so that one may be re
 - Nothing ran on more than five nodes.
 - A source that can be neither shared out nor sliced is one unit: an aggregation by scattered text keys, say, or an attached table with no ordered key. An announced stop waits for it, and a kill repeats it.
 - A kill repeats a whole piece, which is a thirty-second of a long scan, and not just the dead node's part.
-- `CREATE MODEL`, the count for `FOR n EPOCHS`, `training_batch`, the checks of `holdout_rows = 0`, and the check for a constant that ends a job without a holdout keep nothing.
+- `CREATE MODEL` on all rows, `training_batch`, the checks of `holdout_rows = 0`, and the check for a constant that ends a job without a holdout keep nothing.
 - Pieces and spools are now named by the catalog. If both copies of one are lost, the store's own count in `system.copy_groups` may include it until the job has dropped it.
 
 ## How the next steps would build on it
@@ -108,6 +108,13 @@ It would still have missed its moment if seven pieces were done before the first
 
 So a scan can now be held: with `weft.scan-holds`, a piece is read but not kept while a file has its number. The test holds the third piece until the worker is dead, and the last until the leader is. Its workload and the moments
 of its kills are as they were, and it now demands that the *new* leader goes on from the pieces. Holding before a piece is read would have been simpler, but a kill would then never strike a running query.
+
+## Statements keep their pieces too
+
+The count for `FOR n EPOCHS` and the scans of `CREATE MODEL` had no job to keep pieces under. Each fault began them again, and the third failed the statement, so a night that is scheduled in epochs would be skipped during any rolling restart that is not announced.
+`StatementDrawings` holds the names in the statement's memory and the files under one lease, and tries again for as long as a try keeps something. A record in the catalog would outlast the gateway, but the statement does not, and something would have to delete it.
+
+A fit keeps only the stages of a sample. A profile cannot be saved as a draw can, and a fit to all rows still begins again.
 
 ## Does the simulation see a wrong sample?
 

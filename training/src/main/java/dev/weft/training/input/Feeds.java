@@ -10,6 +10,7 @@ import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.StatementDrawings;
 import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
 import java.util.Optional;
@@ -59,7 +60,7 @@ public interface Feeds {
     Fitted fit(FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout);
 
     /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
-    long countRows(FeedSpec spec);
+    long countRows(FeedSpec spec, StatementDrawings drawn);
 
     /**
      * Predicts, without a scan, the input of runs that read so many examples. It runs on a gateway.

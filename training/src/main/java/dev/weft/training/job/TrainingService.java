@@ -38,6 +38,7 @@ import dev.weft.training.model.Provenance;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.StatementDrawings;
 import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -207,7 +208,9 @@ public final class TrainingService implements AutoCloseable {
             return asked;
         }
         FeedSpec spec = new TrainingRecipe(0, model, source).feedSpec(store);
-        return asked.withExtent(epochs.over(feeds.countRows(spec), spec.batchSize()));
+        try (var drawn = new StatementDrawings(model.inputs().scanCoreSeconds())) {
+            return asked.withExtent(epochs.over(feeds.countRows(spec, drawn), spec.batchSize()));
+        }
     }
 
     /**

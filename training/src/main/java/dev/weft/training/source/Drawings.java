@@ -5,6 +5,8 @@ import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.Json;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
+import dev.weft.store.OpenLease;
+import dev.weft.store.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +47,11 @@ public interface Drawings {
 
     /** What reading the source took when its model was fitted, which tells how much a fault could cost. It is empty if nothing is kept. */
     OptionalDouble sourceCoreSeconds();
+
+    /** The lease for files that are to be kept here. Its holder closes it once they are. */
+    default OpenLease openLease(Store store, String purpose) {
+        return store.openScratchLease(purpose);
+    }
 
     /** Keeps a finished result, in place of all that is in the folder of its scans. */
     default void keep(String name, FileRef file, Lease lease, String scans) {

@@ -178,7 +178,7 @@ public final class KeptPieces {
     }
 
     private OpenLease openLease() {
-        return store.openScratchLease("A piece of a scan");
+        return drawings.openLease(store, "A piece of a scan");
     }
 
     /** The new manifest names the files of the old one, so it is recorded only while that still keeps them alive. */

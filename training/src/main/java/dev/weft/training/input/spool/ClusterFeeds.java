@@ -29,6 +29,7 @@ import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.StatementDrawings;
 import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
 import java.io.IOException;
@@ -104,9 +105,9 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
-    public long countRows(FeedSpec spec) {
-        DrawCounts counts = persistently(
-                () -> Pass.withoutExamples(scans, spec.source(), spec.encoding(), Optional.empty(), (_, _, _) -> {}));
+    public long countRows(FeedSpec spec, StatementDrawings drawn) {
+        DrawCounts counts = drawn.persistently(() -> Pass.withoutExamples(
+                scans.keepingIn(drawn, ""), spec.source(), spec.encoding(), Optional.empty(), (_, _, _) -> {}));
         long rows = Arrays.stream(counts.rows()).sum();
         if (rows == 0) {
             throw new FeedException("The model's source is empty: its query returns no row with a known label");

@@ -20,6 +20,7 @@ import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SurveyResult;
 import dev.weft.training.input.scan.WantedRows;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.StatementDrawings;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -166,9 +167,19 @@ final class SourceFitter {
         return () -> fitted;
     }
 
+    /** A sample's work is nearly all in its stages, which are kept. */
     private SurveyResult surveyed(Optional<WantedRows> sample) {
+        if (sample.isEmpty()) {
+            return surveyed(scans, sample);
+        }
+        try (var drawn = new StatementDrawings(0)) {
+            return drawn.persistently(() -> surveyed(scans.keepingIn(drawn, ""), sample));
+        }
+    }
+
+    private SurveyResult surveyed(ScanRunner runner, Optional<WantedRows> sample) {
         var survey = new SurveyResult(roles);
-        try (ScanResult scan = scans.run(marked.orElse(source), survey(sample))) {
+        try (ScanResult scan = runner.run(marked.orElse(source), survey(sample))) {
             survey.gather(scan);
             return survey;
         } catch (RuntimeException e) {

@@ -24,6 +24,7 @@ import dev.weft.training.source.ClassChances;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.HeldOutSample;
+import dev.weft.training.source.StatementDrawings;
 import dev.weft.training.source.Thinning;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -107,6 +108,23 @@ final class KeptScansTest implements Drawings {
                             .forEach(row -> part.nonZeros(row, (_, value) -> values.add((int) value))));
         }
         return values;
+    }
+
+    @Test
+    void aStatementCountsRowsThroughManyFaultsButGivesUpIfItGetsNowhere() {
+        start(row -> row);
+        failEveryThirdQuery();
+        try (var drawn = new StatementDrawings(1e9)) {
+            assertThat(gateway().countRows(spec, drawn)).isEqualTo(ROWS);
+        }
+        assertThat(table.rowsRead - rowsLost).isEqualTo(ROWS);
+
+        table.afterEachScan = () -> {
+            throw new ClusterException("A node was lost");
+        };
+        try (var drawn = new StatementDrawings(1e9)) {
+            assertThatThrownBy(() -> gateway().countRows(spec, drawn)).hasMessage("A node was lost");
+        }
     }
 
     @Test

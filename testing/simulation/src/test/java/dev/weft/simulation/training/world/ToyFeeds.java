@@ -24,6 +24,7 @@ import dev.weft.training.source.Drawings;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.StatementDrawings;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -62,7 +63,7 @@ public final class ToyFeeds implements Feeds {
     }
 
     @Override
-    public long countRows(FeedSpec spec) {
+    public long countRows(FeedSpec spec, StatementDrawings drawn) {
         throw new UnsupportedOperationException();
     }
 
