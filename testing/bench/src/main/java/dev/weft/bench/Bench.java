@@ -3,6 +3,7 @@ package dev.weft.bench;
 import dev.weft.bench.analysts.Analysts;
 import dev.weft.bench.analysts.Overload;
 import dev.weft.bench.estate.Estate;
+import dev.weft.bench.estate.SourceReads;
 import dev.weft.bench.everyday.Everyday;
 import dev.weft.bench.kernels.CompilationSpread;
 import dev.weft.bench.kernels.KernelBenchmark;
@@ -22,6 +23,7 @@ import picocli.CommandLine;
             FreightJob.class,
             Night.class,
             Estate.class,
+            SourceReads.class,
             SmallJobs.class,
             Flights.class,
             Learning.class,
