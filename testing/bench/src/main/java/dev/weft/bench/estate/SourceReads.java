@@ -32,8 +32,10 @@ public final class SourceReads implements Callable<Integer> {
     private static final int BATCH = 256;
     private static final Duration PATIENCE = Duration.ofHours(1);
 
-    /** Workers that read less in a second have finished merging and copying. */
-    private static final double QUIET_BYTES = 1e6;
+    /** A worker that reads less in a second has finished merging and copying, and only checks its files and links. */
+    private static final double QUIET_BYTES = 5e6;
+
+    private static final Duration IDLE_LOOK = Duration.ofSeconds(2);
 
     private static final String PLAIN =
             "SELECT shipped_at, carrier, service, weight_kg, pieces, distance_km, declared_value, damaged FROM estate.shipments";
@@ -128,6 +130,7 @@ public final class SourceReads implements Callable<Integer> {
         private final Meters meters;
         private final long made;
         private final long iterations;
+        private double idleBytesASecond;
         private Optional<Object> fingerprint = Optional.empty();
 
         Trials(Gateways gateways, Client client) {
@@ -151,8 +154,9 @@ public final class SourceReads implements Callable<Integer> {
                     compare(which, Year.PASS, () -> execute("ALTER MODEL tonight REFIT"));
                 }
                 case NO_ID -> {
-                    execute("CREATE OR REPLACE MODEL plain WITH (label = 'damaged', holdout = 0.1, hidden = ARRAY[8], batch_size = %d) AS %s"
-                            .formatted(BATCH, PLAIN));
+                    execute(
+                            "CREATE OR REPLACE MODEL plain WITH (label = 'damaged', holdout = 0.1, hidden = ARRAY[8], batch_size = %d) AS %s"
+                                    .formatted(BATCH, PLAIN));
                     compare(which, PLAIN_PASS, () -> execute("TRAIN MODEL plain TO VERSION " + iterations));
                 }
                 case WEIGHTS -> {
@@ -166,8 +170,9 @@ public final class SourceReads implements Callable<Integer> {
 
         void create(String model, String options, String source) {
             String heldOut = "shipped_at >= " + Year.hour(24 * made - 2 * made);
-            execute("CREATE OR REPLACE MODEL %s WITH (label = 'damaged', id = 'tracking_number', holdout = '%s', hidden = ARRAY[8], batch_size = %d, seed = %d%s) AS %s"
-                    .formatted(model, heldOut.replace("'", "''"), BATCH, seed, options, source));
+            execute(
+                    "CREATE OR REPLACE MODEL %s WITH (label = 'damaged', id = 'tracking_number', holdout = '%s', hidden = ARRAY[8], batch_size = %d, seed = %d%s) AS %s"
+                            .formatted(model, heldOut.replace("'", "''"), BATCH, seed, options, source));
         }
 
         private void cloneNight() {
@@ -205,7 +210,8 @@ public final class SourceReads implements Callable<Integer> {
                     .formatted(10 * iterations));
             awaitVersionAfter(0);
             Cost change = costNow(() -> {
-                String machine = value("SELECT machine FROM system.nodes WHERE leader").toString();
+                String machine =
+                        value("SELECT machine FROM system.nodes WHERE leader").toString();
                 LocalNode leader = cluster.node(Integer.parseInt(machine.substring("node-".length())));
                 cluster.weft("away", machine).orThrow();
                 leader.stop();
@@ -254,20 +260,22 @@ public final class SourceReads implements Callable<Integer> {
         }
 
         private Cost costOf(Runnable work) {
-            double before;
             do {
-                before = meters.read().bytes();
-                LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-            } while (meters.read().bytes() - before > QUIET_BYTES * meters.workers());
+                idleBytesASecond = 0;
+                Cost idle = costNow(() -> LockSupport.parkNanos(IDLE_LOOK.toNanos()));
+                idleBytesASecond = idle.use.bytes() / idle.seconds;
+            } while (idleBytesASecond > QUIET_BYTES * meters.workers());
             return costNow(work);
         }
 
+        /** What idle workers would have read meanwhile is left out. */
         private Cost costNow(Runnable work) {
             Meters.Use before = meters.read();
             long start = System.nanoTime();
             work.run();
             double seconds = (System.nanoTime() - start) / 1e9;
-            return new Cost(seconds, meters.read().minus(before));
+            return new Cost(
+                    seconds, meters.read().minus(before).minus(new Meters.Use(0, idleBytesASecond * seconds, 0)));
         }
 
         private Object value(String query) {
