@@ -52,7 +52,8 @@ Four local nodes, with one thread that read five million rows by `arrow`, one by
 | Two gateways restarted in turn, after `weft away` | No call failed. Over both trials, all 114 appends were there, once |
 | An upload whose source paused for 150 s | Whole |
 | A reader of `batches` that paused for 100 s, and one for 150 s | Whole, and an error |
-| A folder of Parquet, `tpch`, a view and a missing catalog as targets | The folder's table was created. The rest got the cluster's refusals. Iceberg was not tried |
+| Iceberg, a folder of Parquet, `tpch`, a view and a missing catalog as targets | Iceberg took all three modes, and rounded nanoseconds. The folder's table was created. The rest were refused |
+| Six appends at once to a missing table | One created it, and five were told that it exists |
 | About 50 odd columns of objects, and odd names | Three faults, below |
 
 - **Categories escaped the comparison of objects,** so a timestamp beside a date lost its time of day. Their labels now pass through the same function as any column.
