@@ -1,6 +1,8 @@
 package dev.weft.training.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weft.language.network.ClassShares;
+import dev.weft.language.network.StandardNetwork;
 import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
@@ -17,8 +19,9 @@ import java.util.SortedMap;
  * The option {@code class_chances}.
  *
  * @param shares as they were when the model was created. A statement does not give them
+ * @param calibrated whether the model was created with equal chances and a rare class
  */
-public record ClassDrawing(ClassChances chances, ClassShares shares) {
+public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean calibrated) {
     static final String NAME = "class_chances";
 
     /** Each class that is named has an order and a window of its own. */
@@ -36,6 +39,9 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
     /** As the other classes' share nears this, biases at 0 no longer hold training back, and the usual decay serves. */
     private static final double SHARE_NOT_RARE = 0.2;
 
+    /** A class is worth a second forward pass if it has fewer rows in a batch, and is so many times smaller than the average class. */
+    private static final int CALIBRATED_BELOW = 4;
+
     private static final int DECAY_MIN = 4;
 
     private static final double CHANCE_MIN = 1e-12;
@@ -45,7 +51,7 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
             return Optional.empty();
         }
         return Optional.of(new ClassDrawing(
-                values.isText(NAME) ? named(values.text(NAME).orElseThrow()) : given(values), ClassShares.UNKNOWN));
+                values.isText(NAME) ? named(values.text(NAME).orElseThrow()) : given(values), ClassShares.UNKNOWN, false));
     }
 
     private static ClassChances named(String text) {
@@ -125,6 +131,15 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
         return Math.min(usual, Math.round(later * Math.max(DECAY_MIN, Math.max(thinned, byShare))));
     }
 
+    /** Whether a new model that is not drawn by class is calibrated. That starts from each class's own share. */
+    static boolean needsCalibration(ModelOptions options, Encoding encoding, PredictionTarget.Classes classes) {
+        DoubleSummaryStatistics rows = rowsInABatch(options, classes);
+        return encoding.rows() >= ROWS_MIN
+                && options.optimization().orElseThrow().averages()
+                && classes.fitted().size() <= ClassShares.LISTED_MAX
+                && rows.getMin() < Math.min(CALIBRATED_BELOW, rows.getAverage() / CALIBRATED_BELOW);
+    }
+
     static boolean starvesMuon(ModelOptions options, PredictionTarget.Classes classes) {
         return options.optimization().orElseThrow().optimizer() == Optimizer.MUON
                 && rowsInABatch(options, classes).getMin() < RARE_ROWS_ENOUGH;
@@ -137,6 +152,12 @@ public record ClassDrawing(ClassChances chances, ClassShares shares) {
                 .filter(size -> size.rows() > 0)
                 .mapToDouble(size -> size.rows() / all * options.batchSize())
                 .summaryStatistics();
+    }
+
+    StandardNetwork.Classes inNetwork() {
+        return isUnequal() || calibrated
+                ? new StandardNetwork.Classes(isUnequal(), shares, calibrated)
+                : StandardNetwork.Classes.ALIKE;
     }
 
     boolean isUnequal() {

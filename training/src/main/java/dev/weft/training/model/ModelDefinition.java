@@ -73,7 +73,7 @@ public record ModelDefinition(
     }
 
     /**
-     * A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise.
+     * A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise. If it is not, it may be calibrated.
      *
      * @param given the options that its statement names
      */
@@ -84,6 +84,9 @@ public record ModelDefinition(
         }
         boolean suited = options.drawing().isEmpty() && ClassDrawing.suits(encoding);
         ModelDefinition drawn = suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this;
+        if (!drawn.options.drawsByClass() && ClassDrawing.needsCalibration(options, encoding, classes)) {
+            return reshaped(Map.of(ClassDrawing.NAME, "equal")).startingAtSharesOf(classes, true);
+        }
         return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
                 .startingAtSharesOf(encoding);
     }
@@ -95,10 +98,14 @@ public record ModelDefinition(
                 || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
             return this;
         }
+        return startingAtSharesOf(classes, options.drawing().get().calibrated());
+    }
+
+    private ModelDefinition startingAtSharesOf(PredictionTarget.Classes classes, boolean calibrated) {
         // Biases that start at 0 overrate a rare class for thousands of steps, which makes up for what Muon misses.
-        boolean atZero = classes.fitted().isEmpty() || ClassDrawing.starvesMuon(options, classes);
+        boolean atZero = classes.fitted().isEmpty() || (!calibrated && ClassDrawing.starvesMuon(options, classes));
         ModelOptions started =
-                options.startingAt(atZero ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()));
+                options.startingAt(atZero ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()), calibrated);
         return new ModelDefinition(
                 started, source, started.expansion().orElseThrow(), transform, evenTies, precisionByWidth);
     }

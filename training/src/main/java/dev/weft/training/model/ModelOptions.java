@@ -37,7 +37,7 @@ import java.util.SortedMap;
  * @param boundedDates the opposite of {@code extrapolate_dates}, so that it is false for a model that is older than the option
  * @param geometry as {@link Geometry} reads it
  * @param ownQuantile what a program of the model's own estimates, or 0 for the mean. Only the measures of the model use it
- * @param drawing empty if nobody has named chances, and none were chosen for the model, which then has equal ones
+ * @param drawing empty if nobody has named chances, and neither chances nor a calibration were chosen for the model, which then has equal ones
  */
 public record ModelOptions(
         Optional<String> label,
@@ -287,10 +287,10 @@ public record ModelOptions(
         }
         values.putAll(changes);
         return from(values, network.isEmpty())
-                .startingAt(drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN));
+                .startingAt(drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN), drawing.filter(ClassDrawing::calibrated).isPresent());
     }
 
-    ModelOptions startingAt(ClassShares shares) {
+    ModelOptions startingAt(ClassShares shares, boolean calibrated) {
         return new ModelOptions(
                 label,
                 id,
@@ -312,7 +312,7 @@ public record ModelOptions(
                 precision,
                 sampleWeight,
                 ownQuantile,
-                drawing.map(byClass -> new ClassDrawing(byClass.chances(), shares)));
+                drawing.map(byClass -> new ClassDrawing(byClass.chances(), shares, calibrated)));
     }
 
     public ClassChances classChances() {
@@ -377,7 +377,7 @@ public record ModelOptions(
                 precision,
                 sampleWeight,
                 quantile(),
-                drawing.map(byClass -> new ClassDrawing(byClass.chances(), ClassShares.UNKNOWN)));
+                drawing.map(byClass -> new ClassDrawing(byClass.chances(), ClassShares.UNKNOWN, false)));
     }
 
     /** What a regression estimates, or 0 for the mean. */
@@ -429,6 +429,6 @@ public record ModelOptions(
                         new StandardNetwork.Embedding(
                                 inputs.sparseInputs(), inputs.embeddingSize().orElse(0)),
                         inputs.series().size()),
-                drawing.filter(ClassDrawing::isUnequal).map(ClassDrawing::shares)));
+                drawing.map(ClassDrawing::inNetwork).orElse(StandardNetwork.Classes.ALIKE)));
     }
 }

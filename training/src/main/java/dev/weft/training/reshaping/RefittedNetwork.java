@@ -2,6 +2,7 @@ package dev.weft.training.reshaping;
 
 import com.google.common.primitives.Ints;
 import dev.weft.language.Slot;
+import dev.weft.language.network.Calibration;
 import dev.weft.language.network.Minimization;
 import dev.weft.language.network.SeriesLayers;
 import dev.weft.language.network.StandardNetwork;
@@ -121,6 +122,10 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
                 add(old, weights, _ -> dropped(), cols, values);
             }
             classes.ifPresent(earlier -> lowerNewClasses(earlier, rect.cols(), values));
+        } else if (Calibration.isRunningMean(slot.family())) {
+            classes.ifPresent(earlier -> IntStream.range(0, values.cols())
+                    .filter(col -> earlier.get(rect.cols().from() + col) == Carryover.NEW)
+                    .forEach(col -> values.set(0, col, 0)));
         }
         return values;
     }

@@ -64,9 +64,10 @@ public final class ProgramCompiler {
                     .flatMap(family -> Stream.of(Minimization.moment(family, 1), Minimization.moment(family, 2)))
                     .collect(Collectors.toSet());
         }
-        return ProgramParser.parse(recursiveText).minimize().stream()
+        var program = ProgramParser.parse(recursiveText);
+        return Stream.concat(program.minimize().stream()
                 .flatMap(clause -> clause.families().stream())
-                .flatMap(name -> Minimization.stateKeptFor(name.family(), optimization))
+                .flatMap(name -> Minimization.stateKeptFor(name.family(), optimization)), Minimization.keptForOffsets(program))
                 .collect(Collectors.toSet());
     }
 }

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The logarithms of the classes' natural shares, at which the last biases of a network start if it is drawn by class. It would otherwise spend its
+ * The logarithms of the classes' natural shares, at which the last biases of a network start if it is drawn by class or calibrated. It would otherwise spend its
  * first steps on learning them.
  */
 public record ClassShares(List<Stretch> stretches) {
     public static final ClassShares UNKNOWN = new ClassShares(List.of());
 
     /** Only so many of the largest classes have shares of their own in the program's text. The others get their mean. */
-    private static final int LISTED_MAX = 64;
+    public static final int LISTED_MAX = 64;
 
     /** Neighbouring classes with the same share. */
     public record Stretch(int classes, double logShare) {}

@@ -32,12 +32,15 @@ import java.util.stream.Stream;
  * {@code w_moment1} and {@code w_moment2}, and {@code w} from iteration 1 on.
  *
  * <p>With an <em>average</em>, the optimizer moves {@code w_live}, and the program's own definitions read that. {@code w} is
- * then its average, which PREDICT uses in its place.
+ * then its average, which PREDICT uses in its place. A program that defines {@code w_average_offset} for one table has that added
+ * to its average, and may read any average as {@code w_average}. Its tables named {@code w_average_...} count as the optimizer's.
  */
 public final class Minimization {
     private static final String MOMENT = "_moment";
     private static final String LIVE = "_live";
     private static final String PENDING = "_pending";
+    static final String AVERAGE = "_average";
+    static final String OFFSET = AVERAGE + "_offset";
     static final String GRADIENT = "_gradient";
     private static final Pattern KEY_SPACE = Pattern.compile("(?i)_blocks\\s*\\(\\s*(rows\\s*=>\\s*)?key_space\\s*,");
 
@@ -68,7 +71,7 @@ public final class Minimization {
         // A first, plain expansion shows the layers. It also finds the program's mistakes, while no name has been
         // changed.
         SequencedMap<Slot, Layer> layers = expand(
-                program,
+                withoutAverages(program),
                 options.averagedOver(0),
                 signature,
                 new LinkedHashMap<>(),
@@ -89,6 +92,39 @@ public final class Minimization {
         } catch (ProgramException e) {
             throw minimization.added.atItsOrigin(e);
         }
+    }
+
+    private static List<String> familiesOf(ProgramText program) {
+        return program.minimize().stream().flatMap(clause -> clause.families().stream()).map(IndexedName::family).toList();
+    }
+
+    /** By the names under which a program reads averages, the families that they are of. */
+    private static Map<String, String> averageNames(ProgramText program) {
+        List<String> families = familiesOf(program);
+        boolean offsets = program.definitions().stream()
+                .anyMatch(definition -> families.stream().anyMatch(family -> definition.head().family().equals(family + OFFSET)));
+        return families.stream().filter(_ -> offsets).distinct().collect(Collectors.toMap(family -> family + AVERAGE, family -> family));
+    }
+
+    private static ProgramText withoutAverages(ProgramText program) {
+        Map<String, String> names = averageNames(program);
+        return names.isEmpty()
+                ? program
+                : new ProgramText(
+                        ProgramParser.parse(ProgramParser.renamed(sourceOf(program), names)).definitions(),
+                        program.minimize(), program.loss(), program.predict(), program.standIns());
+    }
+
+    private static String sourceOf(ProgramText program) {
+        return program.definitions().stream().map(RecursiveDefinition::source).collect(Collectors.joining(","));
+    }
+
+    /** The families that a program keeps for the offsets of its averages. */
+    public static Stream<String> keptForOffsets(ProgramText program) {
+        Set<String> averages = averageNames(program).keySet();
+        return program.definitions().stream()
+                .map(definition -> definition.head().family())
+                .filter(family -> averages.stream().anyMatch(average -> family.startsWith(average + "_")));
     }
 
     /** The family that holds the optimizer's first or second moment of another. */
@@ -189,21 +225,35 @@ public final class Minimization {
                 throw nameIsTaken(tables.position(), live(tables.family()));
             }
         }
-        String training =
-                expanded.definitions().stream().map(RecursiveDefinition::source).collect(Collectors.joining(","));
+        Map<String, String> newNames = new LinkedHashMap<>(liveNames);
+        newNames.putAll(averageNames(program));
         String averages = added.textOf(() -> trained.stream()
                 .filter(tables -> liveNames.containsKey(tables.family()))
                 .forEach(this::average));
         return ProgramParser.parse(expanded.standingInFor(liveNames)
-                .printWith(List.of(ProgramParser.renamed(training, liveNames) + averages)));
+                .printWith(List.of(ProgramParser.renamed(sourceOf(expanded), newNames) + averages)));
     }
 
     private void average(TrainedTables tables) {
         added.define(tables, "\n-- The average of $W_live\n$W[0]$P AS ($W_live[0]$X)");
+        if (hasOffset(tables)) {
+            added.define(tables, """
+                    $W[$I:1...]$P AS (
+                        (1 - %1$s) * ($W[$I-1]$X - $W%2$s[$I-1]$X)
+                            + %1$s * $W_live[$I]$X + $W%2$s[$I]$X)""", options.shareOfNewest(added.iteration()), OFFSET);
+            return;
+        }
         added.define(tables, """
                 $W[$I:1...]$P AS (
                     SELECT r, c, p.m + %s * (n.m - p.m) AS m
                     FROM $W[$I-1]$X p JOIN $W_live[$I]$X n USING (r, c))""", options.shareOfNewest(added.iteration()));
+    }
+
+    private boolean hasOffset(TrainedTables tables) {
+        return program.definitions().stream()
+                .map(RecursiveDefinition::head)
+                .anyMatch(head -> head.family().equals(tables.family() + OFFSET)
+                        && head.brackets().stream().skip(1).map(IndexBracket::toString).collect(Collectors.joining()).equals(tables.patterns()));
     }
 
     private static ProgramException nameIsTaken(TextPosition position, String family) {

@@ -6,6 +6,7 @@ import dev.weft.language.syntax.ProgramParser;
 import dev.weft.language.syntax.RecursiveDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,6 +32,9 @@ public final class StandardNetwork {
     public static final String LEARNING_RATE = "learning_rate";
 
     private static final double FIRST_BIAS_SCALE = 0.1;
+
+    /** Undoes a row's chance of being drawn. */
+    private static final String NATURAL = "row_sums(labels[i] * exp(-log_chances[i]))";
 
     private static final String GAINS = "norm_gains";
     private static final String SHIFTS = "norm_biases";
@@ -114,15 +118,25 @@ public final class StandardNetwork {
         }
     }
 
+    /**
+     * What a classifier's program knows of its classes.
+     *
+     * @param drawn whether they may be drawn with unequal chances
+     * @param calibrated whether it gets a {@link Calibration}, if it keeps an average
+     */
+    public record Classes(boolean drawn, ClassShares shares, boolean calibrated) {
+        public static final Classes ALIKE = new Classes(false, ClassShares.UNKNOWN, false);
+    }
+
     private final Options options;
     private final NetworkDesign design;
-    private final Optional<ClassShares> byClass;
+    private final Classes classes;
     private final int layers;
     private final List<String> definitions = new ArrayList<>();
     private final List<String> trained = new ArrayList<>(List.of(WEIGHTS, BIASES));
 
-    private StandardNetwork(Options options, Optional<ClassShares> byClass) {
-        this.byClass = byClass;
+    private StandardNetwork(Options options, Classes classes) {
+        this.classes = classes;
         this.options = options;
         this.design = options.design();
         this.layers = options.hidden().size() + 1;
@@ -130,12 +144,11 @@ public final class StandardNetwork {
 
     /** The text that follows {@code USING RECURSIVE}. The optimizer's options are not in it. */
     public static String forwardPass(Options options) {
-        return forwardPass(options, Optional.empty());
+        return forwardPass(options, Classes.ALIKE);
     }
 
-    /** @param byClass is present if the classes may be drawn with unequal chances */
-    public static String forwardPass(Options options, Optional<ClassShares> byClass) {
-        return new StandardNetwork(options, byClass).write();
+    public static String forwardPass(Options options, Classes classes) {
+        return new StandardNetwork(options, classes).write();
     }
 
     /** The forward pass with the optimizer written out, so that it needs no options beside it. */
@@ -165,13 +178,13 @@ public final class StandardNetwork {
         initialState();
         embeddingState();
         seriesState();
-        forward();
+        forward(options.dropout());
         String prediction = switch (options.task()) {
             case CLASSIFICATION -> crossEntropy();
             case REGRESSION -> regression();
         };
         return String.join(",\n", definitions).indent(4).replaceAll("(?m)^ +$", "") + "MINIMIZE cost[i] OVER "
-                + String.join(", ", trained) + (byClass.isPresent() ? " LOSS natural_cost[i]" : "") + " PREDICT "
+                + String.join(", ", trained) + (classes.drawn() ? " LOSS natural_cost[i]" : "") + " PREDICT "
                 + prediction;
     }
 
@@ -192,7 +205,7 @@ public final class StandardNetwork {
                     "biases[0][1] AS (\n    SELECT r, c, m FROM TABLE(random_blocks(1, %s, stream => %d, scale => %s)))",
                     hidden.getFirst(), layers + 1, FIRST_BIAS_SCALE);
         }
-        Optional<ClassShares> shares = byClass.filter(known -> !known.equals(ClassShares.UNKNOWN));
+        Optional<ClassShares> shares = Optional.of(classes.shares()).filter(known -> !known.equals(ClassShares.UNKNOWN));
         int firstZero = drawsBiases ? 2 : 1;
         int lastZero = shares.isPresent() ? layers - 1 : layers;
         if (firstZero <= lastZero) {
@@ -300,7 +313,7 @@ public final class StandardNetwork {
                                 .formatted(options.hidden().get(layer - 1), value)));
     }
 
-    private void forward() {
+    private void forward(double dropout) {
         define("""
 
                 -- Forward
@@ -334,8 +347,8 @@ public final class StandardNetwork {
                 layers - 1,
                 layer -> Optional.of(
                         design.normalizes(layer)
-                                ? activated(normalized())
-                                : "SELECT r, c, %s AS m FROM z[i][l]".formatted(activated("m"))));
+                                ? activated(normalized(), dropout)
+                                : "SELECT r, c, %s AS m FROM z[i][l]".formatted(activated("m", dropout))));
     }
 
     private String normalized() {
@@ -344,22 +357,43 @@ public final class StandardNetwork {
                 : "rms_norm(z[i][l]) * %s[i-1][l]".formatted(GAINS);
     }
 
-    private String activated(String value) {
+    private String activated(String value, double dropout) {
         String activation = options.activation().name().toLowerCase(Locale.ROOT) + "(" + value + ")";
-        return options.dropout() > 0 ? "dropout(" + activation + ", " + options.dropout() + ", l)" : activation;
+        return dropout > 0 ? "dropout(" + activation + ", " + dropout + ", l)" : activation;
     }
 
     private String crossEntropy() {
         define("\n-- Softmax and mean cross-entropy\nprobabilities[i:1...] AS (softmax(z[i][$L]))");
-        if (byClass.isEmpty()) {
+        if (!classes.drawn()) {
             cost("cost", "cross_entropy(z[i][$L], labels[i])");
         } else {
             cost(
                     "-- The chances change the odds in a batch, so that z learns those in the source\ncost",
                     "cross_entropy(z[i][$L] + log_chances[i], labels[i])");
-            cost("natural_cost", "cross_entropy(z[i][$L], labels[i]) * row_sums(labels[i] * exp(-log_chances[i]))");
+            cost("natural_cost", "cross_entropy(z[i][$L], labels[i]) * " + NATURAL);
+        }
+        if (classes.calibrated() && !classes.shares().equals(ClassShares.UNKNOWN) && options.optimization().averages()) {
+            forwardThroughAverages();
+            define("%s", Calibration.definitions(
+                    classes.shares(),
+                    "average_z[i][$L]",
+                    (classes.drawn() ? " * " + NATURAL : "") + (options.weighted() ? " * relative_weights[i]" : "")));
         }
         return "probabilities[i]";
+    }
+
+    /** Defines the forward pass again, as scoring makes it. Embeddings have no average, so their vectors are found once. */
+    private void forwardThroughAverages() {
+        var again = new StandardNetwork(options, classes);
+        again.forward(0);
+        List<RecursiveDefinition> pass = ProgramParser.parse(String.join(",\n", again.definitions)).definitions().stream()
+                .filter(definition -> !definition.head().family().equals("found"))
+                .toList();
+        Map<String, String> names = new HashMap<>();
+        trained.forEach(family -> names.put(family, family + Minimization.AVERAGE));
+        pass.forEach(definition -> names.put(definition.head().family(), "average_" + definition.head().family()));
+        String text = pass.stream().map(RecursiveDefinition::source).collect(Collectors.joining(","));
+        definitions.add(ProgramParser.renamed(text, names).replace("-- Forward", "-- Forward through the averages"));
     }
 
     private String regression() {

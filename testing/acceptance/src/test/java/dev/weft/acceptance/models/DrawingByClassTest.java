@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,7 +103,6 @@ final class DrawingByClassTest {
 
     /** Neither of the common classes is thinned, and one batch in four has a fraud. */
     @Test
-    @KnownBug(value = "rare-class-is-too-low-where-none-is-thinned", failsWith = "predicted over actual")
     void aRareClassBesideTwoCommonOnesIsPredictedAtItsRate() {
         String rows =
                 "SELECT %s, IF(n %% 1000 = 0, 'fraud', IF(sin(n) + sin(7.7e0 * n) > 0, 'air', 'boat')) AS kind FROM TABLE(sequence(%d, %d)) t(n)";
@@ -114,6 +112,30 @@ final class DrawingByClassTest {
                         .formatted(rows.formatted(NOISE, 50_000, 51_999))))
                 .as("predicted over actual")
                 .isCloseTo(1, within(0.2));
+    }
+
+    /** The refit adds a fourth class, which is as rare as the 50 frauds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"dropout = 0.1", "provisional_update = true"})
+    void aCalibratedModelCanBePrintedWidenedAndRefitted(String option) {
+        String rows = "SELECT %s, IF(n %% 1000 = 0, 'fraud', IF(sin(n) > 0, 'boat', %s)) AS kind FROM TABLE(sequence(0, 49999)) t(n)";
+        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'kind', hidden = ARRAY[8], %s) AS %s".formatted(option, rows.formatted(NOISE, "'road'")));
+        String printed = (String) sql.value("SHOW CREATE MODEL thinned");
+        String program = (String) sql.value("EXPLAIN (TYPE LOGICAL) TRAIN MODEL thinned FOR 1 ITERATION");
+        Object trained = fingerprintAt(100);
+        for (String text : List.of(program, printed)) {
+            sql.run(text.replaceFirst("CREATE MODEL", "CREATE OR REPLACE MODEL"));
+            assertThat(fingerprintAt(100)).isEqualTo(trained);
+        }
+
+        sql.run("ALTER MODEL thinned SET (hidden = ARRAY[16])");
+        String more = rows.formatted(NOISE, "IF(n % 500 = 1, 'air', 'road')");
+        sql.run("ALTER MODEL thinned REFIT AS " + more);
+        fingerprintAt(250);
+        double airs = sql.doubleValue("SELECT count_if(kind = 'air') * 1e0 FROM (%s)".formatted(more));
+        String predicted = "SELECT sum(probabilities[%d]) FROM TABLE(predict('thinned', TABLE(%s), 250))";
+        assertThat(sql.doubleValue(predicted.formatted(2, more)) / 50).isCloseTo(1, within(0.25));
+        assertThat(sql.doubleValue(predicted.formatted(4, more)) / airs).isCloseTo(1, within(0.25));
     }
 
     @Test
