@@ -223,7 +223,7 @@ The second label has two common classes beside the rare one, so nothing is thinn
 | | `'auto'`, which is Adam from the shares | 1.04, 0.88, 0.90 | 0.2310 |
 
 Even Adam is too low from biases at 0, so Muon is only one of the causes. The long momentum also carries the first overshoot further. Scaling needs a sum over a matrix's nodes before each update, and was not built.
-Adam from the shares is right, but as a default it would take Muon from every label with a long tail, and on [poker hands](recipe.md#every-other-trial-in-pytorch), which have one, that is a loss of 0.8 in place of 0.03. So [the bug is open](bugs/rare-class-is-too-low-where-none-is-thinned.md).
+Adam from the shares is right, but as a default it would take Muon from every label with a long tail, and on [poker hands](recipe.md#every-other-trial-in-pytorch), which have one, that is a loss of 0.8 in place of 0.03. So [the bug stayed open](bugs/rare-class-is-too-low-where-none-is-thinned.md).
 What we would try next is to draw a rare class more often even where no class has a majority, and to go on doing so at a falling rate.
 
 ## A third reader's labels
@@ -276,7 +276,7 @@ A class's probability depends on its logit less the log of the sum of all expone
 
 ## Calibrating the average
 
-Nothing in training looks at what the averaged weights predict, so nothing holds their probabilities to the labels. This does, and **is not built:**
+Nothing in training looks at what the averaged weights predict, so nothing holds their probabilities to the labels. This does:
 
 1. The last biases start at the log shares.
 2. Each batch also goes forward through the averaged weights, before they have learned from it. A running mean of their probabilities gives the newest batch a share of 20 over the iteration, from 1 down to 0.01.
@@ -296,14 +296,35 @@ These are means of eight seeds in NumPy, all with Muon at the usual rate.
 The shares bring the lower loss, and the calibration the rates: where the common classes are certain, the shares alone gave 0.86, 0.83, 0.61, 0.61 and 0.60. A share of 8 over the iteration, down to 1/300, lagged: 0.89 to 1.11.
 On that label, rare biases ten times as fast changed nothing. A softmax among the common classes first, with the pace, gave 0.88 to 1.03, but would change what the weights mean.
 
-The price is a second forward pass, up to a third more arithmetic, for models with such a class. `Minimization.averaged` must write it, since a program's own definitions read the live weights.
-It must leave out dropout, count weights and chances, and keep both means through a refit, a widening and an import. It cannot help once rows repeat and are learned by heart, which the trials above barely reach.
+The price is a second forward pass, up to a third more arithmetic, for models with such a class. We did not time it.
+
+### As built
+
+`Calibration` writes it, and the offset is part of the averaged biases, so scoring and exported files know nothing of it. The second pass has no dropout, and rows count by their weights and chances.
+Three things were added by judgement, for tables that drift, and not measured apart. The labels' mean spans 150 rows of a class, the offset fades beyond 8 rows in a batch, and it stays within 2.
+
+A new model gets it if it is not drawn by class, keeps an average, and has 10,000 rows and at most 64 classes, of which one has under 4 rows in a batch and under a quarter of the average class's. All others keep their bits.
+These are the labels and seeds of the pace's trial in Weft, on two nodes. An epoch is 781 steps.
+
+| Label | Before, after 100, 200, 400, 800 and 1,600 steps | Calibrated | Last loss |
+|---|---|---|---|
+| Noisy | 0.77, 1.28, 1.06, 0.97, 0.81 | 1.03, 1.04, 1.03, 1.00, 1.01 | 0.5164, 0.5158 |
+| The same with 0.5% | 1.01, 1.19, 0.96, 0.95, 0.86 | 1.01, 1.08, 1.03, 1.00, 0.91 | 0.5336, 0.5334 |
+| The common classes are certain | 0.51, 0.97, 0.65, 0.57, 0.50 | 1.02, 0.96, 0.89, 0.91, 0.94 | 0.0282, 0.0270 |
+| The rare class is nearly certain | 1.03, 0.88, 1.14, 0.96, 0.97 | 0.99, 1.10, 1.22, 0.98, 0.96 | 0.5075, 0.5082 |
+| Two classes, `'equal'` | 0.68, 0.79, 0.72, 0.82, 0.56 | 0.99, 0.93, 0.97, 1.01, **0.52** | 0.0114, 0.0123 |
+| Poker's four rarest together | 1.33, 1.16, 0.97, 0.74, 0.81 | 1.23, 1.28, 1.12, 1.03, 0.99 | 0.022, 0.014 |
+
+It cannot help once the rare rows repeat and are learned by heart, which we take the 0.52 to be. So the switch to Adam, with its falling rate, stays for models that are drawn by class.
+With one seed and 150 steps on 50,000 rows of the third label, the defaults gave 0.76, and embeddings, a series, weights, no hidden layer, a residual network, 8 bits and a change to unequal chances gave 0.83 to 1.08. A search, an export, an import and a promotion worked.
+We first left out the provisional update, lest a batch wait for the one before it. That gave 0.39, so it is calibrated too.
 
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
 - The recipe is chosen at `CREATE MODEL`. A label that grows rarer later, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
 - The switch to Adam also hits a table so large that its batches are thinned for ever, where Muon would be sound.
+- Nothing is calibrated with over 64 classes, under 10,000 rows or no average, nor a model whose rare class came only with a refit. We measured none of those.
 - No network of `desk`'s size was tried, and no label with many classes.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.

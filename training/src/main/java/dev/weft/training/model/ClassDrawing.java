@@ -21,7 +21,10 @@ import java.util.SortedMap;
  * @param shares as they were when the model was created. A statement does not give them
  * @param calibrated whether the model was created with equal chances and a rare class
  */
-public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean calibrated) {
+public record ClassDrawing(
+        ClassChances chances,
+        ClassShares shares,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean calibrated) {
     static final String NAME = "class_chances";
 
     /** Each class that is named has an order and a window of its own. */
@@ -51,7 +54,9 @@ public record ClassDrawing(ClassChances chances, ClassShares shares, @JsonInclud
             return Optional.empty();
         }
         return Optional.of(new ClassDrawing(
-                values.isText(NAME) ? named(values.text(NAME).orElseThrow()) : given(values), ClassShares.UNKNOWN, false));
+                values.isText(NAME) ? named(values.text(NAME).orElseThrow()) : given(values),
+                ClassShares.UNKNOWN,
+                false));
     }
 
     private static ClassChances named(String text) {

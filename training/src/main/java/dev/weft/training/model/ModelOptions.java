@@ -287,7 +287,9 @@ public record ModelOptions(
         }
         values.putAll(changes);
         return from(values, network.isEmpty())
-                .startingAt(drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN), drawing.filter(ClassDrawing::calibrated).isPresent());
+                .startingAt(
+                        drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN),
+                        drawing.filter(ClassDrawing::calibrated).isPresent());
     }
 
     ModelOptions startingAt(ClassShares shares, boolean calibrated) {

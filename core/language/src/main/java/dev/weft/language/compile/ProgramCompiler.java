@@ -65,9 +65,11 @@ public final class ProgramCompiler {
                     .collect(Collectors.toSet());
         }
         var program = ProgramParser.parse(recursiveText);
-        return Stream.concat(program.minimize().stream()
-                .flatMap(clause -> clause.families().stream())
-                .flatMap(name -> Minimization.stateKeptFor(name.family(), optimization)), Minimization.keptForOffsets(program))
+        return Stream.concat(
+                        program.minimize().stream()
+                                .flatMap(clause -> clause.families().stream())
+                                .flatMap(name -> Minimization.stateKeptFor(name.family(), optimization)),
+                        Minimization.keptForOffsets(program))
                 .collect(Collectors.toSet());
     }
 }

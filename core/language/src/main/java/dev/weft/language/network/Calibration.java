@@ -39,7 +39,7 @@ public final class Calibration {
                     maximum(1e-9, %2$s[i-1][$L] + maximum(greatest(0.01, least(1, 20e0 / i)), 1 - step(%2$s[i-1][$L]))
                         * (col_sums(softmax(%5$s - %3$s[i-1][$L])%6$s) / batch_size - %2$s[i-1][$L]))),
                 %3$s[i:1...][$L] AS (
-                    minimum(1, 8 / class_rows[i]) * minimum(2, maximum(-2, ln(%1$s[i][$L] / %2$s[i][$L]))))"""
-                .formatted(SEEN, EXPECTED, StandardNetwork.BIASES + Minimization.OFFSET, shares.text(), logits, counted);
+                    minimum(1, 8 / class_rows[i]) * minimum(2, maximum(-2, ln(%1$s[i][$L] / %2$s[i][$L]))))""".formatted(
+                        SEEN, EXPECTED, StandardNetwork.BIASES + Minimization.OFFSET, shares.text(), logits, counted);
     }
 }

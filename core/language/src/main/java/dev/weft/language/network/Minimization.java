@@ -95,15 +95,22 @@ public final class Minimization {
     }
 
     private static List<String> familiesOf(ProgramText program) {
-        return program.minimize().stream().flatMap(clause -> clause.families().stream()).map(IndexedName::family).toList();
+        return program.minimize().stream()
+                .flatMap(clause -> clause.families().stream())
+                .map(IndexedName::family)
+                .toList();
     }
 
     /** By the names under which a program reads averages, the families that they are of. */
     private static Map<String, String> averageNames(ProgramText program) {
         List<String> families = familiesOf(program);
         boolean offsets = program.definitions().stream()
-                .anyMatch(definition -> families.stream().anyMatch(family -> definition.head().family().equals(family + OFFSET)));
-        return families.stream().filter(_ -> offsets).distinct().collect(Collectors.toMap(family -> family + AVERAGE, family -> family));
+                .anyMatch(definition -> families.stream()
+                        .anyMatch(family -> definition.head().family().equals(family + OFFSET)));
+        return families.stream()
+                .filter(_ -> offsets)
+                .distinct()
+                .collect(Collectors.toMap(family -> family + AVERAGE, family -> family));
     }
 
     private static ProgramText withoutAverages(ProgramText program) {
@@ -111,8 +118,12 @@ public final class Minimization {
         return names.isEmpty()
                 ? program
                 : new ProgramText(
-                        ProgramParser.parse(ProgramParser.renamed(sourceOf(program), names)).definitions(),
-                        program.minimize(), program.loss(), program.predict(), program.standIns());
+                        ProgramParser.parse(ProgramParser.renamed(sourceOf(program), names))
+                                .definitions(),
+                        program.minimize(),
+                        program.loss(),
+                        program.predict(),
+                        program.standIns());
     }
 
     private static String sourceOf(ProgramText program) {
@@ -253,7 +264,11 @@ public final class Minimization {
         return program.definitions().stream()
                 .map(RecursiveDefinition::head)
                 .anyMatch(head -> head.family().equals(tables.family() + OFFSET)
-                        && head.brackets().stream().skip(1).map(IndexBracket::toString).collect(Collectors.joining()).equals(tables.patterns()));
+                        && head.brackets().stream()
+                                .skip(1)
+                                .map(IndexBracket::toString)
+                                .collect(Collectors.joining())
+                                .equals(tables.patterns()));
     }
 
     private static ProgramException nameIsTaken(TextPosition position, String family) {

@@ -205,7 +205,8 @@ public final class StandardNetwork {
                     "biases[0][1] AS (\n    SELECT r, c, m FROM TABLE(random_blocks(1, %s, stream => %d, scale => %s)))",
                     hidden.getFirst(), layers + 1, FIRST_BIAS_SCALE);
         }
-        Optional<ClassShares> shares = Optional.of(classes.shares()).filter(known -> !known.equals(ClassShares.UNKNOWN));
+        Optional<ClassShares> shares =
+                Optional.of(classes.shares()).filter(known -> !known.equals(ClassShares.UNKNOWN));
         int firstZero = drawsBiases ? 2 : 1;
         int lastZero = shares.isPresent() ? layers - 1 : layers;
         if (firstZero <= lastZero) {
@@ -372,12 +373,17 @@ public final class StandardNetwork {
                     "cross_entropy(z[i][$L] + log_chances[i], labels[i])");
             cost("natural_cost", "cross_entropy(z[i][$L], labels[i]) * " + NATURAL);
         }
-        if (classes.calibrated() && !classes.shares().equals(ClassShares.UNKNOWN) && options.optimization().averages()) {
+        if (classes.calibrated()
+                && !classes.shares().equals(ClassShares.UNKNOWN)
+                && options.optimization().averages()) {
             forwardThroughAverages();
-            define("%s", Calibration.definitions(
-                    classes.shares(),
-                    "average_z[i][$L]",
-                    (classes.drawn() ? " * " + NATURAL : "") + (options.weighted() ? " * relative_weights[i]" : "")));
+            define(
+                    "%s",
+                    Calibration.definitions(
+                            classes.shares(),
+                            "average_z[i][$L]",
+                            (classes.drawn() ? " * " + NATURAL : "")
+                                    + (options.weighted() ? " * relative_weights[i]" : "")));
         }
         return "probabilities[i]";
     }
@@ -386,12 +392,14 @@ public final class StandardNetwork {
     private void forwardThroughAverages() {
         var again = new StandardNetwork(options, classes);
         again.forward(0);
-        List<RecursiveDefinition> pass = ProgramParser.parse(String.join(",\n", again.definitions)).definitions().stream()
-                .filter(definition -> !definition.head().family().equals("found"))
-                .toList();
+        List<RecursiveDefinition> pass =
+                ProgramParser.parse(String.join(",\n", again.definitions)).definitions().stream()
+                        .filter(definition -> !definition.head().family().equals("found"))
+                        .toList();
         Map<String, String> names = new HashMap<>();
         trained.forEach(family -> names.put(family, family + Minimization.AVERAGE));
-        pass.forEach(definition -> names.put(definition.head().family(), "average_" + definition.head().family()));
+        pass.forEach(definition -> names.put(
+                definition.head().family(), "average_" + definition.head().family()));
         String text = pass.stream().map(RecursiveDefinition::source).collect(Collectors.joining(","));
         definitions.add(ProgramParser.renamed(text, names).replace("-- Forward", "-- Forward through the averages"));
     }

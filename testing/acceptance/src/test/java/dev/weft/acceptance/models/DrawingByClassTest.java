@@ -118,8 +118,10 @@ final class DrawingByClassTest {
     @ParameterizedTest
     @ValueSource(strings = {"dropout = 0.1", "provisional_update = true"})
     void aCalibratedModelCanBePrintedWidenedAndRefitted(String option) {
-        String rows = "SELECT %s, IF(n %% 1000 = 0, 'fraud', IF(sin(n) > 0, 'boat', %s)) AS kind FROM TABLE(sequence(0, 49999)) t(n)";
-        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'kind', hidden = ARRAY[8], %s) AS %s".formatted(option, rows.formatted(NOISE, "'road'")));
+        String rows =
+                "SELECT %s, IF(n %% 1000 = 0, 'fraud', IF(sin(n) > 0, 'boat', %s)) AS kind FROM TABLE(sequence(0, 49999)) t(n)";
+        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'kind', hidden = ARRAY[8], %s) AS %s"
+                .formatted(option, rows.formatted(NOISE, "'road'")));
         String printed = (String) sql.value("SHOW CREATE MODEL thinned");
         String program = (String) sql.value("EXPLAIN (TYPE LOGICAL) TRAIN MODEL thinned FOR 1 ITERATION");
         Object trained = fingerprintAt(100);
