@@ -178,6 +178,35 @@ final class RacingChangesTest {
         assertThat(table().current().rows()).isEqualTo(5);
     }
 
+    @Test
+    void aChangeFailsIfAMergeHasLeftOutARowThatItDeletesToo() {
+        insert(1, 5);
+        Table seen = table();
+        FileRef file = files(seen.current().roots()).getFirst().ref();
+        delete(List.of(file), RoaringBitmap.bitmapOf(1));
+        beginMerge().run();
+        assertConflict(seen, new FileRows(file, DeletedRows.of(RoaringBitmap.bitmapOf(1, 2))), false);
+    }
+
+    @Test
+    void aChangeFailsIfARowIsGoneThatItLeavesAloneAndDependsOn() {
+        insert(1, 5);
+        Table seen = table();
+        FileRef file = files(seen.current().roots()).getFirst().ref();
+        delete(List.of(file), RoaringBitmap.bitmapOf(1));
+        assertConflict(seen, new FileRows(file, DeletedRows.of(RoaringBitmap.bitmapOf(2))), true);
+    }
+
+    /** The statement's condition matches every row. */
+    private void assertConflict(Table seen, FileRows deleted, boolean keepsSome) {
+        Table before = table();
+        var changes = FileChanges.deleting(List.of(deleted));
+        assertThatThrownBy(() -> leased(lease -> committer.change(
+                        NAME, seen, TableOperation.CHANGE, lease, changes, List.of(condition(_ -> true, keepsSome)))))
+                .hasMessageContaining("nothing was changed");
+        assertThat(table()).isEqualTo(before);
+    }
+
     /** Matches a few keys or the keys of a whole file, and deletes those rows, or only some as a MERGE may. */
     private Runnable beginChange() {
         Table seen = table();
