@@ -60,3 +60,24 @@ Wrong guess: we first took the union of the keys over all attempts of a restarte
 
 A file is rewritten for its deleted rows alone when they are an eighth of it and a megabyte, when 16 of its bitmaps lie in other files, or after seven days. Scattered corrections touch every file, so the age sets how often such a table is rewritten whole:
 a week is 66 MB/s for 40 TB, and a day would be 460.
+
+## A second reader's trials
+
+On four nodes with no retention, none of these lost a row or gave a wrong answer.
+
+| Trial | Oracle |
+|---|---|
+| Random changes of a plain, a bucketed and a partitioned table, and of one that is both | 2,282 counts, extremes, lookups, joins and old versions, against a model in Python |
+| 32 pairs at once on two gateways, 29 of them open to write skew through subqueries, views and joins | Both serial orders |
+| Seven writers with transfers, toggled keys, inserts and `optimize`, under three kills | Each row lists the statements that changed it: 1,032 confirmed ones, 110 in doubt |
+| Training on a table with deletions, and a job beside a deletion, `optimize` and a kill | The same bits as on a clean copy |
+| A lost layer, pack, data file and manifest, restored and then written off | No deleted row came back |
+| A folder of the release that was killed just after its merges, then corrected and backed up | Sums |
+
+`RacingChangesTest` passed without two guards, `someAreGone` and the search for kept rows that went, so each now has a case of its own.
+
+What remains:
+
+- A layer of 228 bytes took all 190,002 rows of its table with it when it was written off. It shares the nodes of the table's *new* manifests only: a restore places each manifest by itself, and a node that is down sends a layer elsewhere.
+- For a lost manifest, `system.lost_files` counts the deleted rows below it too.
+- `try` counts as not deterministic, so a condition within it conflicts with any change of the table.
