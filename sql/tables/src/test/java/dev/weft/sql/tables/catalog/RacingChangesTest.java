@@ -165,6 +165,17 @@ final class RacingChangesTest {
     }
 
     @Test
+    void aFileIsNotDroppedWholeIfAnotherHasDeletedOneOfItsRows() {
+        insert(1, 5);
+        Table seen = table();
+        List<FileRef> file = List.of(files(seen.current().roots()).getFirst().ref());
+        delete(file, RoaringBitmap.bitmapOf(1));
+        var changes = new FileChanges(List.of(), DistinctCounts.NONE, file);
+        assertThatThrownBy(() -> leased(lease -> committer.change(NAME, seen, TableOperation.CHANGE, lease, changes, List.of(condition(_ -> true, false)))))
+                .hasMessageContaining("nothing was changed");
+    }
+
+    @Test
     void aChangeThatMissesTheRecordOfAMergeFailsAndChangesNothing() {
         insert(1, 5);
         Table seen = table();
