@@ -1,5 +1,7 @@
 package dev.weft.bench.everyday;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import dev.weft.harness.Sql;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,15 +62,15 @@ final class Corrections {
         var answers = new Answers();
         List<Double> written = new ArrayList<>();
         Times times = site.time(_ -> {
-            long before = site.bytesWritten();
+            Map<String, Long> before = site.storedFiles();
             answers.compare("rows changed", sql.execute(statement.apply(count)), count);
-            written.add((site.bytesWritten() - before) / 1e6);
+            written.add(Maps.difference(before, site.storedFiles()).entriesOnlyOnRight().values().stream().mapToLong(Long::longValue).sum() / 1e3);
         });
         answers.compare(
                 "rows", sql.value("SELECT count_if(reading_id >= 0) FROM corrected"), rows - Math.ceilDiv(rows, 100));
         return Row.alone(
                 work,
-                String.format(Locale.ROOT, "%s, %.2f MB to all disks", times, Times.quantile(written, 0.5)),
+                String.format(Locale.ROOT, "%s, %.1f kB of new files", times, Times.quantile(written, 0.5)),
                 answers);
     }
 

@@ -1,5 +1,8 @@
 package dev.weft.bench.everyday;
 
+import java.util.HashMap;
+import java.util.Arrays;
+import java.io.File;
 import com.google.common.collect.Streams;
 import dev.weft.bench.workload.Tpch;
 import dev.weft.harness.Await;
@@ -153,18 +156,15 @@ final class Site implements AutoCloseable {
                 / 1e3;
     }
 
-    /** What all the nodes have written to their disks so far, by the kernel's count: every copy, the catalog and the logs. */
-    long bytesWritten() {
-        return nodes().mapToLong(node -> {
-                    try (Stream<String> lines = Files.lines(Path.of("/proc/%d/io".formatted(node.pid())))) {
-                        return lines.filter(line -> line.startsWith("write_bytes"))
-                                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-                                .sum();
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                })
-                .sum();
+    /** The size of each file in the nodes' stores, by its name, which its copies share. */
+    Map<String, Long> storedFiles() {
+        Map<String, Long> sizes = new HashMap<>();
+        nodes().flatMap(node -> node.info().arguments().stream().flatMap(Arrays::stream))
+                .filter(argument -> argument.startsWith("--dir="))
+                .map(argument -> new File(argument.substring("--dir=".length()), "store").listFiles(File::isFile))
+                .flatMap(Arrays::stream)
+                .forEach(file -> sizes.put(file.getName(), file.length()));
+        return sizes;
     }
 
     /** Each has the gateways' addresses on its command line. */
