@@ -33,7 +33,7 @@ Only the last was built. The others fell to arithmetic, for 1,000 rows in 5,000 
 Such a root counts no files and fewer than no rows, so everything that adds up, keeps or copies roots was right without a change, and manifests keep their format. It lists its data files as children, since a restore renames only those in time.
 So whoever removes a file must rewrite the layers that name it.
 
-The price: a manifest no longer speaks for the files below it once the table has any deleted row, so a count opens them all. And a lost layer leaves no row of its table certain. It lies on the same nodes as the table's manifests, whose loss costs as much.
+The price: a manifest no longer speaks for the files below it once the table has any deleted row, so a count opens them all. And a lost layer leaves no row of its table certain. It usually lies on the same nodes as the table's manifests, whose loss costs as much.
 
 ## A merge beside a correction
 
@@ -60,6 +60,42 @@ Wrong guess: we first took the union of the keys over all attempts of a restarte
 
 A file is rewritten for its deleted rows alone when they are an eighth of it and a megabyte, when 16 of its bitmaps lie in other files, or after seven days. Scattered corrections touch every file, so the age sets how often such a table is rewritten whole:
 a week is 66 MB/s for 40 TB, and a day would be 460.
+
+## One file for a correction's new rows
+
+The bitmaps were not the only source of tiny files. Trino deals the new rows of a change to all writers, and each wrote a file for each partition, so 1,000 scattered rows could make 1,000 files.
+
+| Option | Why not |
+|---|---|
+| Join them before the commit, as a small insert's are | They have been written and synced by then |
+| Send the rows to the gateway | A second way of writing rows |
+| **Route each sender's first 20,000 rows to one writer, which lets more than eight partitions share a file** | Chosen. Only skipping depends on a file's partition. Such `SCATTERED` files are joined among themselves, and dealt into partitions at 8 MB |
+
+## Measured
+
+One node of 6 GB on eleven cores of an Emerald Rapids Xeon, which others kept at a load of 50 to 90, so the times are rough. The table is the 40 million readings of `weft bench everyday correct`, copied, in 675 MB whose order the copy had lost.
+Times are medians of five, and bytes are those of the store's new files in a second run. The figures from before are those that started this work, on four cores, and were not repeated in turn.
+
+| | Before | Now | Range | Written | Target |
+|---|--:|--:|--:|--:|--:|
+| One row | 9.5 s, 134 MB | 0.50 s | 0.38 to 0.67 | 1.5 kB | 0.5 s, 1 MB |
+| 100 scattered rows | 18 s, 650 MB | 0.99 s | 0.96 to 1.27 | 8 kB | 2 s, 1 MB |
+| 1,000 scattered rows | | 1.95 s | 1.41 to 2.09 | 37 kB | |
+| A scan with 1% deleted, and with none, in turn | | 0.60 and 0.49 s | 0.44 to 0.79, and 0.41 to 0.58 | | 1.15 times |
+
+- The second run was slower: 0.6 to 0.7 s for one row, and 1.2 to 2.1 s for 100. Each correction wrote three files. One row still takes 3.3 processor seconds, to find it among rows that are out of order.
+- The scan's ratio is 1.2 by the clock and 1.05 by processor time. This machine cannot tell which is nearer the truth. Nothing has been tuned: each column of a page with a deleted row is copied once.
+- Lookups and appends were not timed against the old code.
+- We first took the bytes from the kernel's count for the node's process. That gave 2 to 3 MB for any statement, a thousand times the new files, so it measures something else.
+- **A cost:** `min` and `max` read every file that has a deleted row, since its bound may be gone. After 1,300 scattered corrections `max(read_at)` took 1.2 s, and `count(*)` 0.1. A file could be skipped if another's whole range beats its bound. That is not built.
+
+The night in small: a table of 3,000 partitions took 80 `MERGE`s of 1,000 scattered rows, beside 130 appends and a second client's 28 `MERGE`s of other keys. None met a conflict, and the sums were right. The first took 1.4 s and the last 0.6.
+One wrote about 45 kB, and up to 480 kB with the merges that ran beside it. The table ended with 3,028 files.
+
+## Tried against a model
+
+`RacingChangesTest` begins and commits changes and merges in any order, and demands that a change fails if what it read has changed, and only if a matching row was touched. Thirteen seeds passed, each with about 50 conflicts, 150 commits beside a rival, 30 that followed a merge and 20 merges that took late deletions.
+It caught four of five planted faults. The fifth, dropping a whole file of which a rival had deleted a row, was too rare and got a test of its own. `RandomChanges` does the like through SQL, under a kill, and compares every way of reading.
 
 ## A second reader's trials
 

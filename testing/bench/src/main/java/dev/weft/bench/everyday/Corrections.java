@@ -1,11 +1,11 @@
 package dev.weft.bench.everyday;
 
 import com.google.common.collect.Maps;
-import java.util.Map;
 import dev.weft.harness.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -64,7 +64,10 @@ final class Corrections {
         Times times = site.time(_ -> {
             Map<String, Long> before = site.storedFiles();
             answers.compare("rows changed", sql.execute(statement.apply(count)), count);
-            written.add(Maps.difference(before, site.storedFiles()).entriesOnlyOnRight().values().stream().mapToLong(Long::longValue).sum() / 1e3);
+            written.add(Maps.difference(before, site.storedFiles()).entriesOnlyOnRight().values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum()
+                    / 1e3);
         });
         answers.compare(
                 "rows", sql.value("SELECT count_if(reading_id >= 0) FROM corrected"), rows - Math.ceilDiv(rows, 100));

@@ -1,21 +1,20 @@
 package dev.weft.bench.everyday;
 
-import java.util.HashMap;
-import java.util.Arrays;
-import java.io.File;
 import com.google.common.collect.Streams;
 import dev.weft.bench.workload.Tpch;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

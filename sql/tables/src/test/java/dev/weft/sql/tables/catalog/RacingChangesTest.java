@@ -171,7 +171,8 @@ final class RacingChangesTest {
         List<FileRef> file = List.of(files(seen.current().roots()).getFirst().ref());
         delete(file, RoaringBitmap.bitmapOf(1));
         var changes = new FileChanges(List.of(), DistinctCounts.NONE, file);
-        assertThatThrownBy(() -> leased(lease -> committer.change(NAME, seen, TableOperation.CHANGE, lease, changes, List.of(condition(_ -> true, false)))))
+        assertThatThrownBy(() -> leased(lease -> committer.change(
+                        NAME, seen, TableOperation.CHANGE, lease, changes, List.of(condition(_ -> true, false)))))
                 .hasMessageContaining("nothing was changed");
     }
 

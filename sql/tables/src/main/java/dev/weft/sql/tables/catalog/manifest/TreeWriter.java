@@ -71,7 +71,7 @@ public final class TreeWriter {
         return packed(rows, SENT_BYTES_MAX);
     }
 
-    /** Packs lie with the table's manifests, so that no nodes can lose which rows of a file live unless they lose those too. */
+    /** Packs go where the table's manifests do, so that few more nodes can lose which rows of a file live. */
     private Map<FileRef, DeletedRows> packed(Map<FileRef, DeletedRows> rows, long inlineBytesMax) {
         return DeletedRows.packed(rows, inlineBytesMax, () -> manifestTree.create(lease, placement));
     }

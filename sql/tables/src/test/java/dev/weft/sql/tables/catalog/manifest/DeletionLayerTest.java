@@ -2,6 +2,7 @@ package dev.weft.sql.tables.catalog.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.store.FileId;
 import dev.weft.store.FileRef;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.JsonNode;
 
 final class DeletionLayerTest {
     private static final FileRef DATA = new FileRef(new FileId(1, 1), 0, 100, 0, false);
