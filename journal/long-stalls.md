@@ -17,7 +17,7 @@ Neither is the catalog's, and we changed nothing for either. Up to [the last sec
 The benchmark makes its rows with `INSERT ... SELECT` from a generator, so its text does not look like a lookup, and [admission](admission.md) puts it in the lane of small joins. While a node that trains is in debt to its quota, a gateway starts that lane's statements up to 1.5 s apart.
 In the first run the last five appends that were served began 1.5 s apart, so the gap was at its limit. One append a second cannot fit that, and its writer has the most waiting, and so is refused first. An append that got in took 2.2 to 2.5 s, which fits the two seconds for which the quota holds a small task.
 
-So this is [the documented rule](../docs/analysts.md#beside-training), on nodes whose share for clients is a fifth of a core or two. We could have let an insert from a generator pass as a lookup. That would mend only the benchmark, since programs append with `VALUES` or load files.
+So this is [the documented rule](../docs/analysts.md#beside-training), on nodes whose share for clients is a fifth of a core or two. We could have let an insert from a generator pass as a lookup. That would mend only the benchmark, since programs append with `VALUES` or load files. That was wrong: [forty rows of `VALUES` were refused too](bugs/appends-were-refused-beside-a-job.md).
 
 ## Commits after 41, 61, 99 and 96 s
 

@@ -147,7 +147,7 @@ public final class Admission {
     /** Whether a statement is within its user's share of lookups, whatever its text looks like. */
     public synchronized boolean takeShare(QueryId id) {
         return find(id).filter(
-                        statement -> statement.withinShare || isAdmin(statement.user) || shares.take(statement.user))
+                        statement -> statement.withinShare || isAdmin(statement.user) || shares.take(statement.user, 1))
                 .isPresent();
     }
 
@@ -219,15 +219,21 @@ public final class Admission {
     }
 
     /** Chooses a statement's lane once its text has been read. */
-    synchronized void chooseLane(OpenStatement statement, String text, long bytes) {
+    void chooseLane(OpenStatement statement, String text, long bytes) {
+        // The text may be long, so it is read outside the lock.
+        chooseLane(statement, text, bytes, TextLane.of(text));
+    }
+
+    private synchronized void chooseLane(OpenStatement statement, String text, long bytes, Lane guess) {
         long counted = Math.min(statement.bytes, bytes > SHORT_BYTES ? bytes : 0);
         bytesByUser.remove(statement.user, (int) (statement.bytes - counted));
         statement.bytes = counted;
         statement.holdsUpAStop = !AwayGate.isOperators(text);
-        if (TextLane.of(text) == Lane.LOOKUP) {
-            statement.withinShare = shares.take(statement.user) || isAdmin(statement.user);
+        if (guess == Lane.LOOKUP) {
+            int lookups = TextLane.countsAsLookups(text);
+            statement.withinShare = shares.take(statement.user, lookups) || isAdmin(statement.user);
             // A user beyond their share keeps one slot, so that they can always cancel what they have sent.
-            if (statement.withinShare || lanes.get(Lane.LOOKUP).ticketsOf(statement.user) == 0) {
+            if (statement.withinShare || (lookups == 1 && lanes.get(Lane.LOOKUP).ticketsOf(statement.user) == 0)) {
                 statement.lane = Lane.LOOKUP;
             }
         }

@@ -8,11 +8,15 @@ import dev.weft.sql.trino.reuse.SharedResultHandle;
 import io.trino.cost.CostProvider;
 import io.trino.cost.TableStatsProvider;
 import io.trino.sql.planner.optimizations.PlanNodeSearcher;
+import io.trino.sql.planner.plan.ExchangeNode;
 import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.PlanNode;
+import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.SemiJoinNode;
 import io.trino.sql.planner.plan.TableFunctionProcessorNode;
 import io.trino.sql.planner.plan.TableScanNode;
+import io.trino.sql.planner.plan.UnnestNode;
+import io.trino.sql.planner.plan.ValuesNode;
 
 /** Chooses a plan's lane by what it is expected to cost. The limits on each node hold whatever the estimates say. */
 final class QueryCost {
@@ -42,9 +46,19 @@ final class QueryCost {
         return PlanNodeSearcher.searchFrom(plan)
                 .where(node -> node instanceof JoinNode
                         || node instanceof SemiJoinNode
+                        || (node instanceof UnnestNode unnest && !isOneGivenRow(unnest.getSource()))
                         || (node instanceof TableFunctionProcessorNode function
                                 && !function.getName().equals(Command.ROUTINE)))
                 .matches();
+    }
+
+    private static boolean isOneGivenRow(PlanNode node) {
+        return switch (node) {
+            case ValuesNode values -> values.getRowCount() <= 1;
+            case ProjectNode _, ExchangeNode _ ->
+                node.getSources().size() == 1 && isOneGivenRow(node.getSources().getFirst());
+            default -> false;
+        };
     }
 
     /** Returns how many rows a plan node handles, before any filter that cannot skip files. */

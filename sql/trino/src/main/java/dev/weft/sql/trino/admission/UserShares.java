@@ -18,10 +18,10 @@ final class UserShares {
         this.clock = nanoClock;
     }
 
-    /** Takes a token, if the user has one. */
-    boolean take(String user) {
+    /** Takes tokens, if the user has so many. */
+    boolean take(String user, int tokens) {
         long now = clock.getAsLong();
-        long missing = Math.max(0, fullAt.getOrDefault(user, now) - now) + NANOS_PER_TOKEN;
+        long missing = Math.max(0, fullAt.getOrDefault(user, now) - now) + tokens * NANOS_PER_TOKEN;
         if (missing > BURST_NANOS) {
             return false;
         }

@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AdmissionTest {
     private final Member self = new MemoryCluster().addNode().self();
@@ -147,6 +149,22 @@ final class AdmissionTest {
                 .hasSize(32);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO t VALUES ", "EXECUTE append USING "})
+    void appendsDoNotWaitBehindJoinsUntilTheirLengthHasUsedUpTheShare(String head) {
+        assertThat(listings.stream().map(this::submit).toList().get(15)).isNotDone();
+        String append = head + "(1, 'a reading'), ".repeat(5000) + "(2, '')";
+
+        assertThat(submit(new QueryId("first"), append)).isDone();
+        assertThat(IntStream.range(0, 10).mapToObj(number -> {
+                    QueryId id = new QueryId("more" + number);
+                    var _ = submit(id, append);
+                    return admission.isWithinShare(id);
+                }))
+                .contains(false);
+        assertThat(admission.isWithinShare(new QueryId("first"))).isTrue();
+    }
+
     private static void await(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
             assertThat(Thread.interrupted()).isFalse();
@@ -155,8 +173,12 @@ final class AdmissionTest {
     }
 
     private CompletableFuture<?> submit(QueryId id) {
+        return submit(id, "SELECT * FROM a JOIN b USING (id)");
+    }
+
+    private CompletableFuture<?> submit(QueryId id, String text) {
         OpenStatement statement = admission.open("ann", 0);
-        admission.chooseLane(statement, "SELECT * FROM a JOIN b USING (id)", 0);
+        admission.chooseLane(statement, text, 0);
         admission.register(statement, id);
         return admission.submit(id);
     }
