@@ -11,7 +11,7 @@ public final class Unreachable extends RpcException {
         this(peer, reason, cause, false);
     }
 
-    Unreachable(Peer peer, String reason, Throwable cause, boolean listening) {
+    public Unreachable(Peer peer, String reason, Throwable cause, boolean listening) {
         super("Cannot reach the node at " + peer.address() + ": " + reason, cause);
         this.listening = listening;
     }

@@ -12,16 +12,22 @@ import dev.weft.sql.tables.catalog.WeftError;
 import io.trino.spi.HostAddress;
 import io.trino.spi.TrinoTransportException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Calls to one node that are patient with a busy node, but not with a silent one. No single time limit can tell the two
- * apart, so while an answer is overdue, the node is asked something that costs it nothing.
+ * apart, so while an answer is overdue and no other has come, the node is pinged. All calls share that ping: each needs a new
+ * connection, and a hundred nodes' overdue calls would bury a busy one under handshakes. See journal/estate.md.
  */
-record TaskRpc(Rpc rpc, Address address) {
+final class TaskRpc {
     /**
      * The time limit of the first try, which doubles with each further one. After losing packets one connection can
      * stay stuck, while a new one gets through.
@@ -31,14 +37,31 @@ record TaskRpc(Rpc rpc, Address address) {
     private static final Duration OVERDUE = Duration.ofMillis(1500);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(1750);
 
-    /**
-     * How often a silent node is pinged. Once is too few, because the first ping may have timed out only because this
-     * node was paused itself.
-     */
-    private static final int PINGS = 2;
+    /** The limit of a third ping, for a node that takes connections and whose heartbeats arrive. It can only be busy or stuck. */
+    private static final Duration BUSY_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration GLANCE = Duration.ofMillis(250);
     private static final int TRIES = 5;
     private static final Duration PAUSE = Duration.ofMillis(50);
+
+    private final Rpc rpc;
+    private final Address address;
+    private final BooleanSupplier isAlive;
+    private final AtomicLong answers = new AtomicLong();
+
+    /** The latest ping for each time limit. */
+    private final Map<Duration, Future<?>> pings = new ConcurrentHashMap<>();
+
+    /** @param isAlive gives the judge's verdict on the node */
+    TaskRpc(Rpc rpc, Address address, BooleanSupplier isAlive) {
+        this.rpc = rpc;
+        this.address = address;
+        this.isAlive = isAlive;
+    }
+
+    Address address() {
+        return address;
+    }
 
     /**
      * @param attempt how often the statement has been restarted. Each time it gets more patient, so that it still ends
@@ -49,11 +72,7 @@ record TaskRpc(Rpc rpc, Address address) {
         for (int tries = 1; ; tries++) {
             Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << (tries - 1));
             try {
-                return await(
-                        CompletableFuture.supplyAsync(
-                                () -> rpc.exchange(Peer.at(address), endpoint, request, timeout),
-                                Thread::startVirtualThread),
-                        attempt);
+                return await(send(endpoint, request, timeout), attempt);
             } catch (Unreachable e) {
                 if (tries == TRIES) {
                     throw broken(e);
@@ -63,29 +82,68 @@ record TaskRpc(Rpc rpc, Address address) {
         }
     }
 
+    private <Q, R> Future<RpcMessage<R>> send(Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    RpcMessage<R> answer = rpc.exchange(Peer.at(address), endpoint, request, timeout);
+                    answers.incrementAndGet();
+                    return answer;
+                },
+                Thread::startVirtualThread);
+    }
+
     private <T> T await(Future<T> answer, int attempt) {
         while (true) {
-            try {
-                return Uninterruptibles.getUninterruptibly(answer, OVERDUE);
-            } catch (TimeoutException _) {
-                ping(answer, attempt);
-            } catch (ExecutionException e) {
-                Throwables.throwIfUnchecked(e.getCause());
-                throw new IllegalStateException(e);
+            long before = answers.get();
+            Optional<T> result = within(OVERDUE, answer);
+            if (result.isPresent()) {
+                return result.get();
             }
+            awaitSignOfLife(() -> answers.get() != before || answer.state() == Future.State.SUCCESS, attempt);
         }
     }
 
-    private void ping(Future<?> answer, int attempt) {
-        for (int pings = 1; answer.state() != Future.State.SUCCESS; pings++) {
-            try {
-                rpc.call(Peer.at(address), TaskCalls.PING, null, PING_TIMEOUT.multipliedBy(1 + attempt));
-                return;
-            } catch (Unreachable e) {
-                if (pings == PINGS && answer.state() != Future.State.SUCCESS) {
-                    throw broken(e);
-                }
+    private void awaitSignOfLife(BooleanSupplier heard, int attempt) {
+        // One miss is too few, because it may only be that this node was paused itself. It also closes the idle
+        // connections, so the second tells whether a new one gets through.
+        Duration timeout = PING_TIMEOUT.multipliedBy(1 + attempt);
+        Optional<Unreachable> missed = ping(timeout, heard).flatMap(_ -> ping(timeout, heard));
+        if (missed.filter(Unreachable::peerIsRunning).isPresent()) {
+            Optional<Unreachable> last = ping(BUSY_TIMEOUT, () -> heard.getAsBoolean() || !isAlive.getAsBoolean());
+            missed = last.isPresent() ? last : missed;
+        }
+        if (missed.isPresent() && !heard.getAsBoolean()) {
+            throw broken(missed.get());
+        }
+    }
+
+    /** Waits for a ping until it has ended or is no longer needed, and returns its failure. */
+    private Optional<Unreachable> ping(Duration timeout, BooleanSupplier needless) {
+        if (needless.getAsBoolean()) {
+            return Optional.empty();
+        }
+        Future<?> ping = pings.compute(
+                timeout,
+                (_, last) -> last == null || last.isDone() ? send(TaskCalls.PING, RpcMessage.of(null), timeout) : last);
+        try {
+            boolean over = false;
+            while (!over) {
+                over = within(GLANCE, ping).isPresent() || needless.getAsBoolean();
             }
+            return Optional.empty();
+        } catch (Unreachable e) {
+            return Optional.of(e);
+        }
+    }
+
+    private static <T> Optional<T> within(Duration time, Future<T> answer) {
+        try {
+            return Optional.of(Uninterruptibles.getUninterruptibly(answer, time));
+        } catch (TimeoutException _) {
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw new IllegalStateException(e);
         }
     }
 

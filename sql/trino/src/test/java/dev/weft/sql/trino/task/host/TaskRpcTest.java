@@ -12,9 +12,14 @@ import dev.weft.cluster.rpc.Unreachable;
 import io.trino.spi.HostAddress;
 import io.trino.spi.TrinoTransportException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class TaskRpcTest {
@@ -23,6 +28,7 @@ final class TaskRpcTest {
 
     private final CompletableFuture<String> answer = new CompletableFuture<>();
     private final AtomicInteger calls = new AtomicInteger();
+    private final AtomicBoolean alive = new AtomicBoolean(true);
 
     @Test
     void aBusyNodeIsWaitedForThoughOnePingIsLost() {
@@ -57,10 +63,85 @@ final class TaskRpcTest {
         assertThat(call(work, () -> {})).isEqualTo("done");
     }
 
-    private static String call(Supplier<String> work, Runnable ping) {
-        return new TaskRpc(new Node(work, ping), NODE)
-                .call(WORK, RpcMessage.of(null), 0)
-                .value();
+    @Test
+    void aLiveNodeThatTakesConnectionsIsWaitedForThoughTwoPingsAreLost() {
+        Runnable ping = () -> {
+            if (calls.incrementAndGet() <= 2) {
+                throw silenceOnceConnected();
+            }
+            answer.complete("done");
+        };
+        assertThat(call(answer::join, ping)).isEqualTo("done");
+    }
+
+    @Test
+    void aNodeThatTakesConnectionsIsGivenUpOnceItIsJudgedDown() {
+        Runnable ping = () -> {
+            if (calls.incrementAndGet() <= 2) {
+                throw silenceOnceConnected();
+            }
+            alive.set(false);
+            answer.join();
+        };
+        assertThatExceptionOfType(TrinoTransportException.class).isThrownBy(() -> call(answer::join, ping));
+        answer.complete("too late");
+    }
+
+    @Test
+    void aLiveNodeThatNeverAnswersIsGivenUp() {
+        assertThatExceptionOfType(TrinoTransportException.class)
+                .isThrownBy(() -> call(answer::join, () -> {
+                    throw silenceOnceConnected();
+                }));
+        answer.complete("too late");
+    }
+
+    @Test
+    void overdueCallsShareOnePing() {
+        var pings = new AtomicInteger();
+        var pong = new CompletableFuture<Void>();
+        Runnable ping = () -> {
+            pings.incrementAndGet();
+            pong.join();
+        };
+        var node = new TaskRpc(new Node(answer::join, ping), NODE, alive::get);
+        List<CompletableFuture<String>> waiting = Stream.generate(
+                        () -> CompletableFuture.supplyAsync(() -> call(node), Thread::startVirtualThread))
+                .limit(20)
+                .toList();
+        answer.completeOnTimeout("done", 2500, TimeUnit.MILLISECONDS);
+        assertThat(waiting).map(CompletableFuture::join).containsOnly("done");
+        assertThat(pings).hasValueLessThanOrEqualTo(1);
+        pong.complete(null);
+    }
+
+    @Test
+    void theAnswerToAnotherCallIsASignOfLife() {
+        var node = new AtomicReference<TaskRpc>();
+        var pings = new AtomicInteger();
+        Runnable ping = () -> {
+            switch (pings.incrementAndGet()) {
+                case 2 -> call(node.get());
+                case 3 -> answer.complete("done");
+                default -> {}
+            }
+            throw silence();
+        };
+        node.set(new TaskRpc(
+                new Node(() -> calls.incrementAndGet() == 1 ? answer.join() : "quick", ping), NODE, alive::get));
+        assertThat(call(node.get())).isEqualTo("done");
+    }
+
+    private String call(Supplier<String> work, Runnable ping) {
+        return call(new TaskRpc(new Node(work, ping), NODE, alive::get));
+    }
+
+    private static String call(TaskRpc node) {
+        return node.call(WORK, RpcMessage.of(null), 0).value();
+    }
+
+    private static Unreachable silenceOnceConnected() {
+        return new Unreachable(Peer.at(NODE), "no answer", null, true);
     }
 
     private static Unreachable silence() {
