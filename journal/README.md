@@ -117,6 +117,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Kept files](kept-files.md) | A day's grace for what nothing needs, which costs no room |
 | [One time for the catalog](catalog-time.md) | Dates by the median clock, and ages by time that was seen to pass |
 | [Checks in the executor](checks-in-the-executor.md) | A job's own nodes score its held-out rows, beside the training |
+| [Starts and ends](starts-and-ends.md) | What a cold start, a kill and a job's end cost, and why commits come no more often |
 | [Checks that a stop has no time for](skipped-checks.md) | A stop skips a check of held-out rows, and the next job makes it up |
 | [Missing mounts](missing-mounts.md) | How a disk that is not mounted is told from one that was replaced |
 | [Launching nodes](launching-nodes.md) | One number for memory, and the JVM's flags |

@@ -84,8 +84,8 @@ that such machines had before, and the 0.24 s that a node's 130 MB cost it on th
 | The scans | 5 to 8 | Not measured | |
 | The first two iterations | 25 to 32 | Not measured. The mean node computed for 1.8 s in the first, against the release's 0.7 | Waiting for the layer after, which was compiling |
 | Each later iteration | 1.47 to 1.72 | Busy for 0.80, 0.97 and 1.26 to 1.47 | A slower machine. It sent 54 MB against a mean of 65, but its links took 0.6 to 0.8 s against 0.25 |
-| A check, beside training | 13 to 17, of which training lost about 4 | Not measured | It has the lowest urgency |
-| From the last commit to the end | 14 | Not measured | The last version was scored after the attempt had closed |
+| A check, beside training | 13 to 17, of which training lost about 4 | Not measured | Its float32 sums, we think |
+| From the last commit to the end | 14 | Not measured | One pass over the held-out rows |
 
 In the later iterations the mean node computed for 33% of the time, served its links for 15%, and waited for the rest. On the critical path, 1.1 s were spent behind a node's other work, 0.3 to 0.4 on the wire, 0.1 waiting to be sent, and 0.1 in the path's own work.
 No analysts ran, and no node's disk was watched.
@@ -96,6 +96,6 @@ No analysts ran, and no node's disk was watched.
 - **A cold job starts 20 s later than the release's.** [Muon's integer kernels](muon-on-tiles.md) are not in the warm-up. On one machine, the first matrix took 3.2 s in place of 0.09, and a pipeline's layers pay that in turn.
   Adding them to the warm-up cured that, but took it from 17 to 22 s of a processor at every start of every node, so we did not keep it. All nodes should compile them at once, when an attempt that needs them opens.
 - **A kill kept the bits, and cost a minute.** In a further run, a worker was killed in iteration 44, and a spare took its place within 0.7 s. Version 123 had the fingerprint of the quiet run. But 24 iterations were repeated, since the last commit was that old, and the first two took 11 s longer.
-- **A check no longer loads the version.** A last run had a holdout of 1%, a check every 20 iterations, and 62 iterations. Its last version followed two iterations after a check, and was not scored in the executor; we have not traced why. That took 14 s, against the release's 22 in an earlier run.
+- **A check no longer loads the version.** A last run had a holdout of 1%, a check every 20 iterations, and 62 iterations. Its last version followed two iterations after a check. Scoring it took 14 s, against the release's 22 in an earlier run. We first wrote that it was not scored in the executor, which was [most likely a misread log](starts-and-ends.md#the-end-that-seemed-to-leave-the-executor).
 
 **Wrong guess.** We expected the fused kernels and the cheaper code to take a tenth or more off a node's work, as the profiles on one machine had suggested.
