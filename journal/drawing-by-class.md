@@ -303,7 +303,7 @@ The price is a second forward pass, up to a third more arithmetic, for models wi
 `Calibration` writes it, and the offset is part of the averaged biases, so scoring and exported files know nothing of it. The second pass has no dropout, and rows count by their weights and chances.
 Three things were added by judgement, for tables that drift, and not measured apart. The labels' mean spans 150 rows of a class, the offset fades beyond 8 rows in a batch, and it stays within 2.
 
-A new model gets it if it is not drawn by class, keeps an average, and has 10,000 rows and at most 64 classes, of which one has under 4 rows in a batch and under a quarter of the average class's. All others keep their bits.
+A new model gets it if it is not drawn by class, keeps an average, and has 10,000 rows, and one of its classes has under 4 rows in a batch and under a quarter of the average class's. All others keep their bits.
 These are the labels and seeds of the pace's trial in Weft, on two nodes. An epoch is 781 steps.
 
 | Label | Before, after 100, 200, 400, 800 and 1,600 steps | Calibrated | Last loss |
@@ -319,12 +319,31 @@ It cannot help once the rare rows repeat and are learned by heart, which we take
 With one seed and 150 steps on 50,000 rows of the third label, the defaults gave 0.76, and embeddings, a series, weights, no hidden layer, a residual network, 8 bits and a change to unequal chances gave 0.83 to 1.08. A search, an export, an import and a promotion worked.
 We first left out the provisional update, lest a batch wait for the one before it. That gave 0.39, so it is calibrated too.
 
+### A second reader of the calibration
+
+Someone who did not write it tried labels of their own on three nodes. The label with three classes that had given 0.20 to 1.24 now gave 0.97, 1.06, 1.06 and 1.01, 1.18, 0.94 after 100, 400 and 1,000 steps, with two seeds.
+Two rare classes among five got 0.92 to 1.13 in fifteen of sixteen readings, and 0.70 in one. A rate that rose fourfold overnight was at 0.48, 0.80 and 1.13 after 60, 160 and 360 steps. Three layouts, and jobs cut at other steps, had the same bits.
+
+**The bug was still there with over 64 classes,** which were left out because the program pools the smaller classes' shares. A pooled share now counts as one row: the labels' mean moves by at least 1 / (i + 1 / the class's rows in a batch).
+
+| A class of 0.12% beside | Before, after 100, 400 and 1,000 steps | Now |
+|---|---|---|
+| 40 others | Not run | 1.11, 0.84, 0.81, as first built |
+| 80 others | 0.02, 0.57, 0.29 | 1.09, 1.05, 0.93 |
+| The same, on other rows | 0.01, 0.35, 0.40 | 0.85, 0.90, 1.10 |
+| 200 others | 0.46, 0.58, 0.51 | **1.89**, 1.10, 0.89 |
+
+With a long tail of 300 classes, nine in ten of the rare ones lay within 0.42 to 1.95 after 100 steps and 0.83 to 1.32 after 800. They now lie within 0.57 to 1.71 and 0.85 to 1.20, and the last loss is 2.840 for 2.852.
+Most labels with a long tail now pay for the second pass.
+
+**Two kinds of model could not be created,** since an expression reads at most 64 tables and each share is one: 63 or 64 classes with a rare one, and 65 or more that are drawn by class. The shares now lie in several tables if they are many.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
 - The recipe is chosen at `CREATE MODEL`. A label that grows rarer later, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
 - The switch to Adam also hits a table so large that its batches are thinned for ever, where Muon would be sound.
-- Nothing is calibrated with over 64 classes, under 10,000 rows or no average, nor a model whose rare class came only with a refit. We measured none of those.
-- No network of `desk`'s size was tried, and no label with many classes.
+- Nothing is calibrated with under 10,000 rows or no average, nor a model whose rare class came only with a refit. We measured none of those.
+- No network of `desk`'s size was tried, and no label with over 300 classes.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.

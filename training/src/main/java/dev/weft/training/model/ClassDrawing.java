@@ -136,12 +136,11 @@ public record ClassDrawing(
         return Math.min(usual, Math.round(later * Math.max(DECAY_MIN, Math.max(thinned, byShare))));
     }
 
-    /** Whether a new model that is not drawn by class is calibrated. That starts from each class's own share. */
+    /** Whether a new model that is not drawn by class is calibrated. */
     static boolean needsCalibration(ModelOptions options, Encoding encoding, PredictionTarget.Classes classes) {
         DoubleSummaryStatistics rows = rowsInABatch(options, classes);
         return encoding.rows() >= ROWS_MIN
                 && options.optimization().orElseThrow().averages()
-                && classes.fitted().size() <= ClassShares.LISTED_MAX
                 && rows.getMin() < Math.min(CALIBRATED_BELOW, rows.getAverage() / CALIBRATED_BELOW);
     }
 

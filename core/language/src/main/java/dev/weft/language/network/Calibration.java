@@ -18,12 +18,13 @@ public final class Calibration {
 
     /**
      * The labels' mean spans about 150 rows of a class, and 100 to 1,000 batches. The offset fades beyond 8 rows in a batch, where the
-     * weights follow a drifting table sooner than that mean does.
+     * weights follow a drifting table sooner than that mean does. A pooled share may be far from a class's own, so it counts as one row.
      *
      * @param logits those of the averaged weights
      * @param counted the factor by which each row counts, with its operator, or nothing
      */
     static String definitions(ClassShares shares, String logits, String counted) {
+        String pace = "minimum(0.01, maximum(0.001, class_rows[i] / 150))";
         return """
 
                 -- Calibration
@@ -33,13 +34,19 @@ public final class Calibration {
                 class_rates[i:1...] AS (%1$s[i-1][$L] + (1 - step(%1$s[i-1][$L])) * exp(%4$s)),
                 class_rows[i:1...] AS (batch_size * maximum(class_rates[i], %2$s[i-1][$L])),
                 %1$s[i:1...][$L] AS (
-                    maximum(1e-9, class_rates[i] + minimum(0.01, maximum(0.001, class_rows[i] / 150))
+                    maximum(1e-9, class_rates[i] + %7$s
                         * (col_sums(labels[i]%6$s) / batch_size - class_rates[i]))),
                 %2$s[i:1...][$L] AS (
                     maximum(1e-9, %2$s[i-1][$L] + maximum(greatest(0.01, least(1, 20e0 / i)), 1 - step(%2$s[i-1][$L]))
                         * (col_sums(softmax(%5$s - %3$s[i-1][$L])%6$s) / batch_size - %2$s[i-1][$L]))),
                 %3$s[i:1...][$L] AS (
                     minimum(1, 8 / class_rows[i]) * minimum(2, maximum(-2, ln(%1$s[i][$L] / %2$s[i][$L]))))""".formatted(
-                        SEEN, EXPECTED, StandardNetwork.BIASES + Minimization.OFFSET, shares.text(), logits, counted);
+                        SEEN,
+                        EXPECTED,
+                        StandardNetwork.BIASES + Minimization.OFFSET,
+                        shares.text("i"),
+                        logits,
+                        counted,
+                        shares.arePooled() ? "maximum(1 / (1e0 * i + 1 / class_rows[i]), %s)".formatted(pace) : pace);
     }
 }

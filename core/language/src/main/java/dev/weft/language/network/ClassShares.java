@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * The logarithms of the classes' natural shares, at which the last biases of a network start if it is drawn by class or calibrated. It would otherwise spend its
@@ -13,7 +15,12 @@ public record ClassShares(List<Stretch> stretches) {
     public static final ClassShares UNKNOWN = new ClassShares(List.of());
 
     /** Only so many of the largest classes have shares of their own in the program's text. The others get their mean. */
-    public static final int LISTED_MAX = 64;
+    private static final int LISTED_MAX = 64;
+
+    /** An expression may read 64 tables, and each stretch counts as one. */
+    private static final int STRETCHES_IN_AN_EXPRESSION = 60;
+
+    private static final String PART = "log_shares_";
 
     /** Neighbouring classes with the same share. */
     public record Stretch(int classes, double logShare) {}
@@ -36,15 +43,46 @@ public record ClassShares(List<Stretch> stretches) {
         return new ClassShares(List.copyOf(stretches));
     }
 
-    /** One row, as an expression. Classes that a model gains later have 0. */
-    String text() {
-        List<String> blocks = stretches.stream()
+    /** Whether the smaller classes have only their mean share. */
+    boolean arePooled() {
+        return classes() > LISTED_MAX;
+    }
+
+    private int classes() {
+        return stretches.stream().mapToInt(Stretch::classes).sum();
+    }
+
+    /** The tables that {@link #text} reads, if the stretches are too many for one expression. */
+    List<String> definitions() {
+        List<String> parts = parts();
+        return parts.size() == 1
+                ? List.of()
+                : IntStream.range(0, parts.size())
+                        .mapToObj(part -> "%s%d[i:0...] AS (%s)".formatted(PART, part + 1, parts.get(part)))
+                        .toList();
+    }
+
+    /** One row, as an expression in some iteration. Classes that a model gains later have 0. */
+    String text(String iteration) {
+        List<String> parts = parts();
+        String all = parts.size() == 1
+                ? parts.getFirst()
+                : concat(IntStream.rangeClosed(1, parts.size())
+                        .mapToObj(part -> "%s%d[%s]".formatted(PART, part, iteration))
+                        .toList());
+        return "pad_columns(%s, 0, label_width - %d)".formatted(all, classes());
+    }
+
+    private List<String> parts() {
+        return stretches.stream()
                 .map(stretch ->
                         String.format(Locale.ROOT, "constant_blocks(1, %d, %.3f)", stretch.classes, stretch.logShare))
+                .gather(Gatherers.windowFixed(STRETCHES_IN_AN_EXPRESSION))
+                .map(ClassShares::concat)
                 .toList();
-        return "pad_columns(%s, 0, label_width - %d)"
-                .formatted(
-                        blocks.size() == 1 ? blocks.getFirst() : "concat(" + String.join(", ", blocks) + ")",
-                        stretches.stream().mapToInt(Stretch::classes).sum());
+    }
+
+    private static String concat(List<String> blocks) {
+        return blocks.size() == 1 ? blocks.getFirst() : "concat(" + String.join(", ", blocks) + ")";
     }
 }

@@ -214,7 +214,10 @@ public final class StandardNetwork {
                     "biases[0][l:%d...%d] AS (\n    SELECT r, c, m FROM TABLE(zero_blocks(1, %s)))",
                     firstZero, lastZero, outputs);
         }
-        shares.ifPresent(known -> define("biases[0][$L] AS (%s)", known.text()));
+        shares.ifPresent(known -> {
+            definitions.addAll(known.definitions());
+            define("biases[0][$L] AS (%s)", known.text("0"));
+        });
         if (design.normalization() != NetworkDesign.Normalization.NONE && layers > 1) {
             normalizationState(GAINS, 1);
             if (design.normalization() == NetworkDesign.Normalization.LAYER) {

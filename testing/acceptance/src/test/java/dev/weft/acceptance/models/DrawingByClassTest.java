@@ -114,6 +114,33 @@ final class DrawingByClassTest {
                 .isCloseTo(1, within(0.2));
     }
 
+    /** Its first rows set its rate, since the program lists only the largest classes' shares. */
+    @Test
+    void aRareClassBesideEightyOthersIsPredictedAtItsRate() {
+        String rows =
+                "SELECT %s, IF(n %% 500 = 0, 0, CAST(41 + 20 * (sin(n) + sin(1.7e0 * n)) AS integer)) AS kind FROM TABLE(sequence(%d, %d)) t(n)";
+        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'kind', task = 'classification') AS "
+                + rows.formatted(NOISE, 0, 49_999));
+        sql.run("TRAIN MODEL thinned FOR 150 ITERATIONS");
+        assertThat(sql.doubleValue("SELECT avg(probabilities[1]) * 500 FROM TABLE(predict('thinned', TABLE(%s), 150))"
+                        .formatted(rows.formatted(NOISE, 50_000, 51_999))))
+                .as("predicted over actual")
+                .isCloseTo(1, within(0.25));
+    }
+
+    /** With few zeros it is calibrated, and with most it is drawn by class. */
+    @ParameterizedTest
+    @CsvSource({"63, n % 2000 = 0", "100, n % 5 > 0"})
+    void manyClassesOfDifferentSizesFitInAProgram(int classes, String zero) {
+        sql.run("""
+                CREATE OR REPLACE MODEL thinned WITH (label = 'kind', task = 'classification', hidden = ARRAY[8]) AS
+                SELECT %s, IF(%s, 0, 1 + CAST(floor(%3$d * power(n / 50000e0, 2)) AS integer) * 37 %% %3$d) AS kind FROM TABLE(sequence(0, 49999)) t(n)""".formatted(NOISE, zero, classes - 1));
+        Object trained = fingerprintAt(3);
+        sql.run(((String) sql.value("EXPLAIN (TYPE LOGICAL) TRAIN MODEL thinned FOR 1 ITERATION"))
+                .replaceFirst("CREATE MODEL", "CREATE OR REPLACE MODEL"));
+        assertThat(fingerprintAt(3)).isEqualTo(trained);
+    }
+
     /** The refit adds a fourth class, which is as rare as the 50 frauds. */
     @ParameterizedTest
     @ValueSource(strings = {"dropout = 0.1", "provisional_update = true"})
