@@ -2,6 +2,7 @@ package dev.weft.sql.trino.view;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Locale.ENGLISH;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Sets;
@@ -45,7 +46,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Rewrites a query so that it reads each source through a list of the columns that it needs, as {@code (SELECT "weft.s.t".a FROM t "weft.s.t") t}.
@@ -67,11 +67,12 @@ final class BoundQuery {
     private final IdentityHashMap<Node, AliasedRelation> aliases = new IdentityHashMap<>();
     private final IdentityHashMap<Field, List<Move>> moves = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, Integer> groupedAt = new IdentityHashMap<>();
-    private final IdentityHashMap<Node, Relation> bracketsByBody = new IdentityHashMap<>();
-    private final Set<Node> bodies = Sets.newIdentityHashSet();
+    private final IdentityHashMap<Node, Query> queriesByBody = new IdentityHashMap<>();
+    private final Set<Node> inputs = Sets.newIdentityHashSet();
+    private final Set<Node> operands = Sets.newIdentityHashSet();
 
-    /** A function's input gets its name with the function, and the operand of a set operation needs none. */
-    private final Set<Node> namedElsewhere = Sets.newIdentityHashSet();
+    /** What takes its columns' names from each relation: the brackets around it, or the set operation that begins with it. */
+    private final IdentityHashMap<Node, Relation> heirs = new IdentityHashMap<>();
 
     private final List<Edit> edits = new ArrayList<>();
 
@@ -82,15 +83,20 @@ final class BoundQuery {
         written = formatted.toLowerCase(ENGLISH);
         uses.all(AliasedRelation.class).forEach(aliased -> aliases.put(aliased.getRelation(), aliased));
         uses.all(TableSubquery.class)
-                .forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
+                .forEach(brackets -> heirs.put(brackets.getQuery().getQueryBody(), brackets));
         uses.all(Lateral.class)
-                .forEach(brackets -> bracketsByBody.put(brackets.getQuery().getQueryBody(), brackets));
-        uses.all(Query.class).map(Query::getQueryBody).forEach(bodies::add);
-        uses.all(TableFunctionInvocation.class).flatMap(uses::inputsOf).forEach(namedElsewhere::add);
-        Stream.concat(uses.all(Node.class), bodies.stream())
-                .flatMap(node ->
-                        node instanceof SetOperation operation ? operation.getRelations().stream() : Stream.empty())
-                .forEach(namedElsewhere::add);
+                .forEach(brackets -> heirs.put(brackets.getQuery().getQueryBody(), brackets));
+        uses.all(Query.class).forEach(query -> queriesByBody.put(query.getQueryBody(), query));
+        uses.all(TableFunctionInvocation.class).flatMap(uses::inputsOf).forEach(inputs::add);
+        queriesByBody.keySet().forEach(this::noteOperands);
+    }
+
+    private void noteOperands(Node node) {
+        if (node instanceof SetOperation operation) {
+            heirs.put(operation.getRelations().getFirst(), operation);
+            operands.addAll(operation.getRelations());
+            operation.getRelations().forEach(this::noteOperands);
+        }
     }
 
     /** @param analysis of that very text, and of no view's beneath it */
@@ -161,23 +167,30 @@ final class BoundQuery {
                 "(SELECT %s FROM %s %s) %s".formatted(listOf(columns), SqlFormatter.formatSql(table), inner, outer);
         edits.add(new Edit(span, () -> (isArgument ? "TABLE " : isQuery ? "SELECT * FROM " : "") + query));
         if (isQuery) {
-            nameBracketsAround(table);
+            nameHeirsOf(table);
         }
     }
 
     /** The columns of {@code TABLE t} keep their table's name outside its brackets, and those of {@code SELECT *} do not. */
-    private void nameBracketsAround(Table table) {
-        for (Node inner = table; bracketsByBody.containsKey(inner); inner = bracketsByBody.get(inner)) {
-            Relation brackets = bracketsByBody.get(inner);
-            if (aliases.containsKey(brackets) || namedElsewhere.contains(brackets)) {
+    private void nameHeirsOf(Table table) {
+        int start = tokens.startOf(table);
+        for (Relation heir = heirs.get(table); heir != null; heir = heirs.get(heir)) {
+            // A function's input gets its name with the function.
+            if (aliases.containsKey(heir) || inputs.contains(heir)) {
                 return;
             }
-            int start = tokens.startOf(brackets);
-            var span = new Span(start, start + QueryTokens.lengthOf(brackets));
+            boolean bare = heir instanceof SetOperation;
+            start = bare ? start : tokens.startOf(heir);
+            Query query = queriesByBody.get(heir);
+            // Only its own ORDER BY can name a set operation's columns, and a recursive query must stay one.
+            if (operands.contains(heir) || (bare && requireNonNull(query).getOrderBy().isEmpty())) {
+                continue;
+            }
+            var span = new Span(start, start + QueryTokens.lengthOf(heir));
             String name = makeUp(table.getName().toString());
-            String select = bodies.contains(brackets) ? "SELECT * FROM " : "";
-            fieldsOf(brackets).forEach(field -> move(field, new Move(span, name, nameOf(field))));
-            edits.add(new Edit(span, () -> select + tokens.text(span) + " " + name));
+            String form = bare ? "SELECT * FROM (%s) %s" : query != null ? "SELECT * FROM %s %s" : "%s %s";
+            fieldsOf(heir).forEach(field -> move(field, new Move(span, name, nameOf(field))));
+            edits.add(new Edit(span, () -> form.formatted(tokens.text(span), name)));
         }
     }
 
