@@ -73,7 +73,7 @@ final class KeptSamplesTest {
     void piecesHaveEveryRowOnce(int pieces, String source) {
         try (Sql sql = cluster.connect(leader().index())) {
             long before = sql.longValue(SCANS);
-            assertThat(train(sql, ") AS " + source, "")).isEqualTo(train(whole, ") AS " + source, ""));
+            assertThat(train(sql, ") AS " + source)).isEqualTo(train(whole, ") AS " + source));
             assertThat(sql.longValue(SCANS) - before)
                     .as("queries, with that of CREATE MODEL")
                     .isEqualTo(pieces + 1);
@@ -85,7 +85,7 @@ final class KeptSamplesTest {
         String definition =
                 ", sample_weight = 'w', holdout = 0.2, holdout_rows = 1000) AS SELECT x, 2 + x AS w, lost FROM parcels";
         try (Sql sql = cluster.connect()) {
-            assertThat(train(sql, definition, "")).isEqualTo(train(whole, definition, ""));
+            assertThat(train(sql, definition)).isEqualTo(train(whole, definition));
         }
     }
 
@@ -106,8 +106,10 @@ final class KeptSamplesTest {
                 Sql atLeader = cluster.connect(leader.index())) {
             Path third = Files.createFile(holds.resolve("2"));
             Path last = Files.createFile(holds.resolve("7"));
+            // CREATE MODEL scans too, and that must not pass for a piece.
+            create(sql, definition);
             long before = atLeader.longValue(SCANS);
-            train(sql, definition, " WITH (wait = false)");
+            sql.execute("TRAIN MODEL m TO VERSION 4 WITH (wait = false)");
             Await.until("a piece is kept", () -> atLeader.longValue(SCANS) >= before + 2);
             cluster.node(3).kill();
             long afterKill = atLeader.longValue(SCANS);
@@ -120,16 +122,20 @@ final class KeptSamplesTest {
                     "the job ends",
                     () -> sql.longValue("SELECT count(*) FROM system.jobs WHERE ended_at IS NULL") == 0);
 
-            assertThat(resultIn(sql)).isEqualTo(train(whole, definition, ""));
+            assertThat(resultIn(sql)).isEqualTo(train(whole, definition));
             assertThat(cluster.nodes())
                     .filteredOn(node -> node.index() != leader.index())
                     .anyMatch(node -> node.log().contains("Going on with a scan"));
         }
     }
 
-    private static List<List<Object>> train(Sql sql, String definition, String how) {
+    private static void create(Sql sql, String definition) {
         sql.execute("CREATE OR REPLACE MODEL m WITH (label = 'lost', hidden = ARRAY[4]" + definition);
-        sql.execute("TRAIN MODEL m TO VERSION 4" + how);
+    }
+
+    private static List<List<Object>> train(Sql sql, String definition) {
+        create(sql, definition);
+        sql.execute("TRAIN MODEL m TO VERSION 4");
         return resultIn(sql);
     }
 
