@@ -144,6 +144,22 @@ final class SickAndAbsentNodesTest {
         }
     }
 
+    /** A load balancer goes by this page. The judge's next look comes after most of these rounds, too. */
+    @Test
+    void aGatewayIsNotReadyOnceItHasConfirmedItsAbsence() throws Exception {
+        LocalNode follower = CLUSTER.node((leader.index() + 1) % 3);
+        String own = CLUSTER.server(follower.index()).getAuthority();
+        for (int round = 0; round < 5; round++) {
+            Pages.awaitReady(follower);
+            sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(own));
+            try {
+                assertThat(Pages.get(follower, "/ready").statusCode()).isEqualTo(503);
+            } finally {
+                sql.run("ANNOUNCE NODE '%s' BACK".formatted(own));
+            }
+        }
+    }
+
     @Test
     void badAnnouncementsAreRefused() {
         for (String length : List.of("soon", "0s", "-1m", "2d", "99999999999999999999d", "")) {
