@@ -62,6 +62,9 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--gateways", description = "Three or five.")
     private int gateways = 3;
 
+    @Option(names = "--racks", description = "Deal the nodes into so many racks.")
+    private int racks;
+
     /**
      * This checks the promises in the shape of a large cluster; the gain is coverage, not speed. It is off as it is for
      * a node. Turn it on after a change to gateways. See journal/fault-campaign.md.
@@ -139,6 +142,13 @@ public final class Faults implements Callable<Integer> {
             names = "--trickle",
             description = "Also append, update and delete in a table that only the cluster merges.")
     private boolean trickle;
+
+    /**
+     * This lets the rules on deleted rows and drawn samples be judged; the gain is coverage, not speed. It is off so that
+     * a seed keeps its workload. Turn it on after a change to deletions or to the feed. See journal/promise-checks.md.
+     */
+    @Option(names = "--corrections", description = "Also correct tables from several clients at once, and train on them.")
+    private boolean corrections;
 
     /**
      * This lets the rule on history be judged; the gain is coverage, not speed. It is off because kept files hide that
@@ -302,11 +312,14 @@ public final class Faults implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "A run needs three gateways or more, a worker, and a kind of fault that is possible here");
         }
+        if (possible.contains(Kind.ANNOUNCED_RACK) && racks < 3) {
+            throw new IllegalArgumentException("The fault announced-rack needs --racks 3 or more");
+        }
         if (guarded && !Sandbox.isInside()) {
             throw new IllegalArgumentException(
                     "Nodes on loopback ask for no password, so --guarded needs root, nftables and xfsprogs");
         }
-        var blueprint = new Blueprint(nodes, gateways, dedicated, guarded, memory, threads, history);
+        var blueprint = new Blueprint(nodes, gateways, racks, dedicated, guarded, memory, threads, history);
         try (var rig = new Rig(blueprint, folder, possible.stream().anyMatch(Kind::setsClocks))) {
             rig.start(nodes - addedNodes);
             rig.found();
@@ -340,6 +353,9 @@ public final class Faults implements Callable<Integer> {
         }
         if (trickle) {
             workload.addTrickle();
+        }
+        if (corrections) {
+            workload.addCorrections(seed);
         }
         workload.start();
         if (backups) {

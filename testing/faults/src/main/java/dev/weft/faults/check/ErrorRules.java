@@ -36,6 +36,10 @@ final class ErrorRules {
         }
     }
 
+    static boolean isConflict(Call write) {
+        return !write.succeeded() && write.error().contains("Another statement");
+    }
+
     static boolean isRefused(Call write) {
         return !write.succeeded() && REFUSALS.contains(Advice.in(write.error()));
     }

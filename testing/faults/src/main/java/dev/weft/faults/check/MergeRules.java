@@ -46,7 +46,7 @@ final class MergeRules {
             if (write.succeeded()) {
                 continue;
             }
-            if (write.error().contains("Another statement") && write.start() > excusedUntil) {
+            if (ErrorRules.isConflict(write) && write.start() > excusedUntil) {
                 violation.accept(write.describe() + " had no rival, and was told: " + write.error());
             } else if (write.ask() == Ask.DELETE && !ErrorRules.isRefused(write)) {
                 excusedUntil = write.end() + LANDING_MILLIS;

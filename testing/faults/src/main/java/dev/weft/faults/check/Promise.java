@@ -16,6 +16,9 @@ public enum Promise {
     SOURCE_UNCHANGED("tables hold what was written, and nothing else", TableRules::unchanged),
     WRITES_KEPT("no confirmed write is lost or doubled", TableRules::writesKept),
     DELETES_KEPT("deleted rows do not come back", TableRules::deletesKept),
+    ROWS_CHANGE_APART("changes to different rows both succeed", CorrectionRules::changeApart),
+    CORRECTIONS_HOLD("a correction shows whole, once and for good", CorrectionRules::hold),
+    TRAINS_ON_LIVE_ROWS("a corrected table trains to the bits of one that was always right", CorrectionRules::trainAlike),
     MERGES_UNNOTICED("a merge makes no version and fails no statement", MergeRules::goUnnoticed),
     HISTORY_HOLDS("earlier versions and dropped tables are kept as they were", HistoryRules::holds),
     UPDATES_IN_ORDER("updates of a row are made once, in one order", MarkRules::oneOrder),
@@ -32,6 +35,8 @@ public enum Promise {
             "tagged versions stay, and restored and cloned ones have their originals' bits", ReleaseRules::copiesAlike),
     NOTHING_LOST("no file is reported lost", CopyRules::nothingLost),
     SPACE_RETURNS("files that nothing needs are deleted", CopyRules::spaceReturns),
+    RESTARTS_UNNOTICED("an announced restart fails no statement", AbsenceRules::restartsGoUnnoticed),
+    WITNESSES_NEEDED("no write is confirmed without most witnesses", AbsenceRules::witnessesAreNeeded),
     STALLS_EXPLAINED("a stalled job says why", ProgressRules::stallsExplained),
     RECOVERS("jobs finish, statements end and nodes stay up", ProgressRules::recovers);
 

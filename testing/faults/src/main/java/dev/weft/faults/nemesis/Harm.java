@@ -46,6 +46,11 @@ enum Harm {
     THROTTLE(Effect.DEGRADED, true),
     /** The node is killed once the operator has announced that, and has been told that it can be stopped. */
     RESTART_ANNOUNCED(Effect.DOWN, false),
+    /** The same, with a gateway that is running a long query. */
+    RESTART_BUSY(Effect.DOWN, false),
+    /** The same, with a whole rack. */
+    RESTART_RACK(Effect.DOWN, false),
+    KILL_WITNESSES(Effect.DOWN, false),
     /** Far more joins than can be served. */
     OVERLOAD(Effect.DEGRADED, false),
     /** Two of the attacks that have ended a gateway or locked users out, at once. */
@@ -71,7 +76,10 @@ enum Harm {
 
     /** No other fault may come meanwhile if the operator must know which gateways run, or if a commit is expected. */
     boolean comesAlone() {
-        return this == RECOVER || this == RECOVER_BEHIND || this == FILL_UNTIL_COMMIT || this == RESTART_ANNOUNCED;
+        return switch (this) {
+            case RECOVER, RECOVER_BEHIND, FILL_UNTIL_COMMIT, RESTART_ANNOUNCED, RESTART_BUSY, RESTART_RACK, KILL_WITNESSES -> true;
+            default -> false;
+        };
     }
 
     boolean comesFromClients() {

@@ -58,7 +58,10 @@ public enum Kind {
     SICK_PAUSES(Harm.STUTTER, Victims.ANY, 20, 40, 2),
     SICK_LINK(Harm.THROTTLE, Victims.ANY, 20, 40, 2),
     ANNOUNCED_RESTART(Harm.RESTART_ANNOUNCED, Victims.ANY, 0, 5, 4),
-    WRONG_CLOCK_AT_START(Harm.START_WITH_WRONG_CLOCK, Victims.GATEWAY, 20, 30, 4);
+    WRONG_CLOCK_AT_START(Harm.START_WITH_WRONG_CLOCK, Victims.GATEWAY, 20, 30, 4),
+    ANNOUNCED_GATEWAY(Harm.RESTART_BUSY, Victims.GATEWAY, 0, 5, 4),
+    ANNOUNCED_RACK(Harm.RESTART_RACK, Victims.RACK, 0, 5, 4),
+    KILL_WITNESSES(Harm.KILL_WITNESSES, Victims.HALF_OF_WITNESSES, 10, 20, 3);
 
     final Harm harm;
     final Victims victims;

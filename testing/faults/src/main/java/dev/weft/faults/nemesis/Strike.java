@@ -135,6 +135,12 @@ final class Strike {
                 operator.announceAbsence(victims.getFirst().name());
                 whileDead(_ -> {});
             }
+            case RESTART_BUSY -> restartBusy(operator, () -> operator.announceAbsence(victims.getFirst().name()));
+            case RESTART_RACK -> restartBusy(operator, () -> operator.announceAbsence(victims.getFirst().rack().orElseThrow(), names()));
+            case KILL_WITNESSES -> {
+                operator.noteWitnesses();
+                whileDead(_ -> {});
+            }
             case OVERLOAD -> besiege(operator, List.of(Attack.JOINS), () -> hold(() -> {}));
             case BESIEGE -> {
                 List<Attack> attacks = new ArrayList<>(List.of(Attack.values()));
@@ -172,6 +178,17 @@ final class Strike {
                     sleep(random.nextLong(200, 1500));
                 });
         }
+    }
+
+    private void restartBusy(Operator operator, Runnable announce) {
+        operator.startLongReads(names());
+        sleep(SETTLING_MILLIS);
+        announce.run();
+        whileDead(_ -> {});
+    }
+
+    private List<String> names() {
+        return victims.stream().map(Node::name).toList();
     }
 
     private void fillUntilCommit(Operator operator) {
@@ -357,7 +374,7 @@ final class Strike {
         Node.kill(victims);
         long now = recorder.now();
         recorder.add(new Fault(
-                kind.toString(), Effect.DOWN, victims.stream().map(Node::name).toList(), now, now, storm));
+                kind.toString(), Effect.DOWN, names(), now, now, storm));
         victims.forEach(Node::start);
     }
 
@@ -371,7 +388,7 @@ final class Strike {
     }
 
     private void holdFrom(long start, Runnable repeated) {
-        List<String> names = victims.stream().map(Node::name).toList();
+        List<String> names = names();
         System.out.printf("%tT  %s of %s for %.1f s%n", start, kind, names, millis / 1e3);
         do {
             repeated.run();

@@ -4,6 +4,7 @@ import dev.weft.faults.rig.Node;
 import dev.weft.faults.rig.Rig;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -22,7 +23,13 @@ enum Victims {
     MINORITY,
     /** Every gateway, with as many workers as still leaves them short of a majority. */
     GATEWAYS_IN_MINORITY,
+    /** One of the smallest racks, since a larger one may have witnesses that are needed. */
+    RACK,
+    /** So many workers that at most half of the witnesses are left, whichever those are, and none of two. */
+    HALF_OF_WITNESSES,
     ALL;
+
+    private static final int WITNESSES_MAX = 6;
 
     List<Node> draw(Rig rig, Node leader, Random random) {
         List<Node> nodes = rig.nodes();
@@ -44,6 +51,15 @@ enum Victims {
             case MINORITY -> shuffled.stream().limit((nodes.size() - 1) / 2);
             case GATEWAYS_IN_MINORITY ->
                 Stream.concat(rig.gateways().stream(), workers).limit(Math.max(count, nodes.size() / 2));
+            case RACK -> shuffled.stream()
+                    .map(node -> nodes.stream().filter(other -> other.rack().equals(node.rack())).toList())
+                    .min(Comparator.comparingInt(List::size))
+                    .orElseThrow()
+                    .stream();
+            case HALF_OF_WITNESSES -> {
+                int witnesses = Math.min(WITNESSES_MAX, nodes.size() - count);
+                yield workers.skip(witnesses > 2 ? witnesses / 2 : 0);
+            }
             case ALL -> nodes.stream();
         };
         return victims.toList();

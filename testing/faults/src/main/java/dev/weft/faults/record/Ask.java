@@ -80,6 +80,22 @@ public enum Ask {
     VISIT,
     /** All the numbers in that table. */
     SIGNATURES,
+    /** Puts the one of the {@link Parts} right that the argument numbers. It is sent until it succeeds. */
+    CORRECT,
+    /** {@code part, rows, distinct ids, right labels} of those that had mistakes. */
+    PARTS,
+    /** TRAIN with waiting, on such a table once all of it is right. */
+    RETRAIN,
+    /** {@code fingerprint} of that model's last version, and the {@code error} of any of its jobs. */
+    RETRAINED,
+    /** {@code nodes that serve, nodes, missing copies}. */
+    HEALTH,
+    /** {@code machine} of each witness. */
+    WITNESSES,
+    /** Announces that a node or a rack will be restarted. */
+    ANNOUNCE,
+    /** A query that takes several seconds. No rule reads its answer. */
+    LONG_READ,
     DROP,
     /** Any other statement. No rule reads its answer. */
     OTHER;
@@ -106,6 +122,7 @@ public enum Ask {
                     LOOKUP,
                     MARKS,
                     PUBLISHED,
+ PARTS, RETRAINED, LONG_READ,
                     RELEASES -> true;
             case EXPORT,
                     DISKS,
@@ -127,6 +144,7 @@ public enum Ask {
                     TAG,
                     UNTAG,
                     RESTORE,
+ CORRECT, RETRAIN, HEALTH, WITNESSES, ANNOUNCE,
                     OTHER -> false;
         };
     }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** One {@code weft node} process and its disk. */
 public final class Node {
@@ -18,6 +19,7 @@ public final class Node {
     private final int index;
     private final int processors;
     private final boolean keepsHistory;
+    private final Optional<String> rack;
     private final Disk disk;
     private final Path logs;
     private final WallClock clock;
@@ -29,6 +31,7 @@ public final class Node {
         this.index = index;
         processors = blueprint.threads() + 2;
         keepsHistory = blueprint.keepsHistory();
+        rack = blueprint.racks() == 0 ? Optional.empty() : Optional.of("rack-" + index % blueprint.racks());
         logs = dir.resolve("logs").resolve(name());
         disk = new Disk(dir.resolve(name()), logs);
         clock = new WallClock(dir.resolve(name() + ".clock"));
@@ -42,6 +45,7 @@ public final class Node {
         }
         command.addAll(
                 List.of(Distribution.launcher().toString(), "node", "--dir=" + disk.data(), "--machine=" + name()));
+        rack.ifPresent(name -> command.add("--rack=" + name));
         command.addAll(options);
     }
 
@@ -55,6 +59,10 @@ public final class Node {
 
     public int index() {
         return index;
+    }
+
+    public Optional<String> rack() {
+        return rack;
     }
 
     public Disk disk() {

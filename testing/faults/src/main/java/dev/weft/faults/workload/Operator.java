@@ -42,7 +42,7 @@ public final class Operator {
     }
 
     boolean isWellWith(int nodes) {
-        Statement health = aboutNodes(
+        var health = new Statement(Ask.HEALTH, "nodes",
                 "SELECT count_if(alive AND health <> 'away'), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
         var well = List.of(List.of(String.valueOf(nodes), String.valueOf(nodes), "0"));
         return crew.gateways().stream().allMatch(_ -> client.send(health).rows().equals(well));
@@ -90,12 +90,41 @@ public final class Operator {
 
     /** Returns once the node can be stopped. */
     public void announceAbsence(String machine) {
-        client.insist(aboutNodes("ANNOUNCE NODE '%s' AWAY FOR '10m'".formatted(machine)));
+        announce("NODE", machine);
+        awaitStoppable(machine);
+    }
+
+    /** Returns once the rack's nodes can be stopped. */
+    public void announceAbsence(String rack, List<String> machines) {
+        announce("RACK", rack);
+        machines.forEach(this::awaitStoppable);
+    }
+
+    private void announce(String kind, String name) {
+        client.insist(new Statement(Ask.ANNOUNCE, name, "ANNOUNCE %s '%s' AWAY FOR '10m'".formatted(kind, name)));
+    }
+
+    private void awaitStoppable(String machine) {
         Statement ready = aboutNodes(
                 "SELECT 1 FROM system.nodes WHERE machine = '%s' AND health = 'away' AND stop_waits_for IS NULL"
                         .formatted(machine));
         Await.until(
                 machine + " can be stopped", () -> !client.insist(ready).rows().isEmpty());
+    }
+
+    /** Gives each gateway among the machines a query that it will still be running some seconds later. */
+    public void startLongReads(List<String> machines) {
+        var read = new Statement(Ask.LONG_READ, anyTable.name(), """
+                SELECT sum(reduce(sequence(1, 10000), id + 0e0, (s, k) -> sin(sin(sin(sin(s + k) + k) + k) + k), s -> s)) \
+                FROM %s""".formatted(anyTable.name()));
+        crew.gateways().stream()
+                .filter(gateway -> machines.contains(gateway.name()))
+                .forEach(gateway -> crew.once(() -> crew.client("long-reader", gateway).send(read)));
+    }
+
+    /** Puts into the record which workers witness the catalog. */
+    public void noteWitnesses() {
+        client.insist(new Statement(Ask.WITNESSES, "nodes", "SELECT machine FROM system.nodes WHERE witness"));
     }
 
     public Transfers startTransfers(String gateway) {

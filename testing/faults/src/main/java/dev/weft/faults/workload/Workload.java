@@ -165,6 +165,13 @@ public final class Workload {
         new Trickle(crew, recorder, trickle).start();
     }
 
+    /** Adds tables that several clients correct at once, and models of a rare label on them. Nothing may fail meanwhile. */
+    public void addCorrections(long seed) {
+        var corrections = new Corrections(crew, source.name() + "_corrected", seed);
+        corrections.runWithoutFaults();
+        corrections.start();
+    }
+
     /** Adds reads of the past of the tables so far, and a table that is dropped and brought back. The nodes must keep history. */
     public void addHistory() {
         keepsHistory = true;

@@ -12,10 +12,12 @@ import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Event.Fault;
 import dev.weft.faults.record.Event.Setup;
 import dev.weft.faults.record.Event.Trouble;
+import dev.weft.faults.record.Parts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -573,6 +575,101 @@ final class PromiseTest {
         answer(REFERENCE, 1, Ask.CHECKSUM, "b", NO_ARGUMENT, "9 AB");
         answer("analyst", 50, Ask.CHECKSUM, "b", NO_ARGUMENT, "9 AC");
         assertBroken(Promise.SOURCE_UNCHANGED);
+    }
+
+    @Test
+    void rejectsAConflictBetweenDifferentRows() {
+        String conflict = "Another statement changed or added matching rows; nothing was changed, try again";
+        fail(50, Ask.CORRECT, "c", 0, "Error fetching results");
+        fail(51, Ask.CORRECT, "c", 0, conflict);
+        assertBroken();
+        fail(52, Ask.CORRECT, "c", 1, conflict);
+        assertBroken(Promise.ROWS_CHANGE_APART);
+    }
+
+    /** Parts 0 to 2 are corrected in second 50, and 3 is sent then and never answered. The others are not sent. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0 0 0, false",
+        "0, 400 400 0, true",
+        "0, 1 1 0, true",
+        "1, 400 400 0, true",
+        "1, 800 400 400, true",
+        "2, 600 400 600, true",
+        "3, 0 0 0, false",
+        "4, 400 400 400, true"
+    })
+    void rejectsACorrectionThatIsUndoneHalfMadeOrDoubled(int part, String counts, boolean broken) {
+        correctThreeParts();
+        parts(51, part, counts);
+        assertBroken(broken ? new Promise[] {Promise.CORRECTIONS_HOLD} : new Promise[0]);
+    }
+
+    @Test
+    void rejectsRowsThatComeBackAfterAnUnansweredDeletionHasShown() {
+        correctThreeParts();
+        parts(51, 3, "400 400 0");
+        parts(52, 3, "0 0 0");
+        assertBroken();
+        parts(53, 3, "400 400 0");
+        assertBroken(Promise.CORRECTIONS_HOLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"other NULL", "NULL NULL", "clean failure"})
+    void rejectsAModelOfACorrectedTableThatDiffersOrFails(String result) {
+        answer(REFERENCE, 1, Ask.RETRAINED, "c0", NO_ARGUMENT, "clean NULL");
+        answer("retrainer", 50, Ask.RETRAINED, "c1", NO_ARGUMENT, "clean NULL");
+        assertBroken();
+        answer("retrainer", 60, Ask.RETRAINED, "c2", NO_ARGUMENT, result);
+        assertBroken(Promise.TRAINS_ON_LIVE_ROWS);
+    }
+
+    /** The client uses node-0. A restart is announced in second 50 and made in second 60, and all is well in second 70. */
+    @ParameterizedTest
+    @CsvSource({
+        "announced-rack, node-1, 55, true",
+        "announced-rack, node-1, 65, true",
+        "announced-gateway, node-0, 45, true",
+        "announced-gateway, node-0, 55, false",
+        "announced-gateway, node-0, 65, false",
+        "kill-gateway, node-1, 55, false"
+    })
+    void rejectsAStatementThatAnAnnouncedRestartFails(String kind, String node, long sent, boolean broken) {
+        answer("operator", 50, Ask.ANNOUNCE, node, NO_ARGUMENT);
+        events.add(new Fault(kind, Effect.DOWN, List.of(node), 60_000, 62_000));
+        answer("operator", 63, Ask.HEALTH, "nodes", NO_ARGUMENT, "6 7 0");
+        answer("operator", 70, Ask.HEALTH, "nodes", NO_ARGUMENT, "7 7 0");
+        events.add(new Call(
+                "reader", "node-0", Ask.LONG_READ, "t", NO_ARGUMENT, "", sent * 1000, 66_000, List.of(), "No answer"));
+        assertBroken(broken ? new Promise[] {Promise.RESTARTS_UNNOTICED} : new Promise[0]);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a b c d, a b, true", "a b c d, a, false", "a b c, a b, true", "a b, a b, true", "a b, a, false"})
+    void rejectsAWriteThatTooFewWitnessed(String witnesses, String dead, boolean broken) {
+        answer("operator", 49, Ask.WITNESSES, "nodes", NO_ARGUMENT, witnesses.split(" "));
+        events.add(new Fault("kill-witnesses", Effect.DOWN, List.of(dead.split(" ")), 50_000, 60_000));
+        answer("marker", 61, Ask.MARK, "k", 4);
+        assertBroken();
+        answer("marker", 55, Ask.MARK, "k", 5);
+        assertBroken(broken ? new Promise[] {Promise.WITNESSES_NEEDED} : new Promise[0]);
+    }
+
+    private void correctThreeParts() {
+        IntStream.range(0, 3).forEach(part -> answer("corrector", 50, Ask.CORRECT, "c", part));
+        fail(50, Ask.CORRECT, "c", 3, "Error fetching results");
+    }
+
+    /** A read that finds the first three parts corrected, and these counts in one part. */
+    private void parts(long second, int part, String counts) {
+        String[] rows = IntStream.range(0, Parts.MISTAKEN)
+                .mapToObj(each -> each + " "
+                        + (each == part
+                                ? counts
+                                : Parts.Mistake.in(each).counts(each < 3).stream().map(String::valueOf).collect(Collectors.joining(" "))))
+                .toArray(String[]::new);
+        answer("analyst", second, Ask.PARTS, "c", NO_ARGUMENT, rows);
     }
 
     private void nightly(long second, Ask ask, String... rows) {
