@@ -160,13 +160,13 @@ CREATE VIEW outside AS SELECT pairs.y, pairs.* AS (a, b) FROM ((TABLE answers_vi
 CREATE VIEW beside AS SELECT pairs.y, o.x FROM (TABLE pairs) o, LATERAL (TABLE pairs) WHERE pairs.x = o.x + 1;
 CREATE VIEW united AS (TABLE pairs) UNION (TABLE answers_views_bound.pairs ORDER BY pairs.y LIMIT 1) EXCEPT VALUES (1, 20);
 CREATE VIEW handed AS SELECT * FROM TABLE(exclude_columns(TABLE(TABLE pairs ORDER BY pairs.y LIMIT 1), DESCRIPTOR(x)));
-CREATE VIEW sorted AS TABLE pairs UNION VALUES (3, 5) EXCEPT VALUES (1, 20) ORDER BY pairs.y LIMIT 1;
+CREATE VIEW unions AS TABLE pairs UNION VALUES (3, 5) EXCEPT VALUES (1, 20) ORDER BY pairs.y LIMIT 1;
 CREATE VIEW named AS SELECT pairs.y FROM ((TABLE answers_views_bound.pairs) INTERSECT VALUES (1, 20));
 CREATE OR REPLACE TABLE pairs AS SELECT 0 AS z, y, x FROM pairs;
 > changed: 2
 SELECT * FROM least, bracketed, outside, beside, united, handed;
 > x | y | x | y | y | A | B | y | x | x | y | y
 > 2 | 10 | 2 | 10 | 10 | 2 | 10 | 10 | 1 | 2 | 10 | 10
-SELECT * FROM sorted, named;
+SELECT * FROM unions, named;
 > x | y | y
 > 3 | 5 | 20

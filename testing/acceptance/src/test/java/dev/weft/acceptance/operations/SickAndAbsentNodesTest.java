@@ -146,13 +146,14 @@ final class SickAndAbsentNodesTest {
 
     /** A load balancer goes by this page. The judge's next look comes after most of these rounds, too. */
     @Test
-    void aGatewayIsNotReadyOnceItHasConfirmedItsAbsence() throws Exception {
+    void aGatewayIsNotReadyOnceItRefusesStatements() throws Exception {
         LocalNode follower = CLUSTER.node((leader.index() + 1) % 3);
         String own = CLUSTER.server(follower.index()).getAuthority();
         for (int round = 0; round < 5; round++) {
             Pages.awaitReady(follower);
             sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(own));
             try {
+                Await.until("it refuses", () -> send(follower, "POST", "/v1/statement", "SELECT 1").statusCode() == 503);
                 assertThat(Pages.get(follower, "/ready").statusCode()).isEqualTo(503);
             } finally {
                 sql.run("ANNOUNCE NODE '%s' BACK".formatted(own));
@@ -206,10 +207,15 @@ final class SickAndAbsentNodesTest {
 
     private HttpResponse<String> send(String method, String path, String body)
             throws IOException, InterruptedException {
+        return send(leader, method, path, body);
+    }
+
+    private static HttpResponse<String> send(LocalNode gateway, String method, String path, String body)
+            throws IOException, InterruptedException {
         try (HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             return client.send(
-                    HttpRequest.newBuilder(CLUSTER.server(leader.index()).resolve(path))
+                    HttpRequest.newBuilder(CLUSTER.server(gateway.index()).resolve(path))
                             .header("X-Trino-User", "loader")
                             .method(method, HttpRequest.BodyPublishers.ofString(body))
                             .build(),
