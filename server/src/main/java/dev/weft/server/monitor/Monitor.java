@@ -51,7 +51,7 @@ public final class Monitor implements Extension {
     public List<Probe> probes() {
         return List.of(
                 new Probe("health", () -> text(true, "alive")),
-                new Probe("ready", Suppliers.memoizeWithExpiration(this::readiness, FRESH_FOR)),
+                new Probe("ready", unlessAbsent(Suppliers.memoizeWithExpiration(this::readiness, FRESH_FOR))),
                 new Probe("metrics", Suppliers.memoizeWithExpiration(this::metrics, FRESH_FOR)));
     }
 
@@ -60,7 +60,7 @@ public final class Monitor implements Extension {
      * next gateway may then be restarted.
      */
     private Probe.Answer readiness() {
-        Optional<String> obstacle = notServing.or(this::troubleWithQueries).or(this::absence);
+        Optional<String> obstacle = notServing.or(this::troubleWithQueries);
         if (obstacle.isPresent()) {
             return text(false, obstacle.get());
         }
@@ -88,6 +88,14 @@ public final class Monitor implements Extension {
                 .filter(trouble -> trouble != Ailment.DISK_FULL)
                 .findFirst()
                 .map(Ailment::description);
+    }
+
+    /** An absence is looked up for each request, since a remembered answer would draw statements that are refused. */
+    private Supplier<Probe.Answer> unlessAbsent(Supplier<Probe.Answer> readiness) {
+        return () -> {
+            Probe.Answer answer = readiness.get();
+            return answer.ok() ? absence().map(why -> text(false, why)).orElse(answer) : answer;
+        };
     }
 
     /** A gateway refuses statements as soon as its catalog has the announcement, which is before the verdict comes. */
