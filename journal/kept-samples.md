@@ -120,3 +120,10 @@ A fit keeps only the stages of a sample. A profile cannot be saved as a draw can
 
 It has faults during sampling, through the real `KeptPieces` and `JobDrawings`, and checks every version against a quiet run's. But no planted bug showed that this check bites. One now does: a scan that goes on from another driver's
 pieces leaves one out, and is caught as a version with other bits. The simulation has no SQL engine, so stages and the dealing of copies meet faults only in `KeptScansTest`, `StagedSourcesTest` and `KeptSamplesTest`.
+
+## A second reading of the holds
+
+**The test was not quite as strict, and now is.** It had come to count the scans from before `CREATE MODEL`, whose own scan is listed on every gateway. So that scan passed for a piece, and the worker could die one piece early, before any was kept.
+It now counts from after that statement, as it used to. The holds only rule out kills that came too late, and the demand that the new leader goes on is stricter than before.
+
+**The hook is accepted.** Without the property it costs one test of a constant for each piece, and only whoever starts the JVM can set it, as with `weft.scan-pieces`. It delays a piece and changes no row.

@@ -583,3 +583,28 @@ None used more than 0.69 s of a processor, and the longest, of 2.16 s, used 0.02
 We take the earlier break for the same, though its logs are gone, and the last run's three attacks all met followers. The margin is thin: a full collection of these heaps takes half of that second on a core of its own. Nothing was changed, since a longer timeout would lengthen every true failover.
 
 The same reader judged [the bound on witnesses](losses-without-a-fix.md#the-ninth-reading), [replaced files](replaced-files.md#tried-by-someone-who-did-not-write-it) and [rare labels](drawing-by-class.md#a-third-readers-labels).
+
+## Rules for the promises of format 5
+
+Someone who had written none of the system froze [the third list](promises-of-format-5.md), and added five rules to `weft faults`. The 24 older rules are unchanged, and so are the default load and draws of a seed.
+Each new rule has doctored records in `PromiseTest`. None has a planted bug yet.
+
+**One load serves three rules.** `--corrections` writes 24,000 rows with mistakes, has a `DELETE`, an `UPDATE` and a `MERGE` mend different rows at once, and trains on the result. The oracle is a table that was written right and has no deleted rows.
+A deleted row that is trained on, a piece that is lost or counted twice, and a class that is drawn otherwise would all give other bits. We chose that over auditing batches by their ids, which would ask the system what it had trained on.
+The model is really thinned: `class_chances = 'auto'` gives its fingerprint, and `'equal'` another.
+
+Both runs had six nodes on eleven shared cores, at a load of 60 to 140, where a node took up to 70 s to start. They had `--memory 1500M --iterations 60 --commit-every 5 --width 64 --corrections`, and scans of eight pieces.
+
+| Run | Seed | Faults | Statements confirmed | Outcome |
+|---|--:|---|--:|---|
+| `--racks 3 --seconds 480 --storms 0.2`, with the three new kinds, `kill-worker` and `kill-leader` | 2162947 | Two gateways and a rack with notice, and four kills | 7,669 of 9,679 | **`RESTARTS_UNNOTICED` broke,** on two statements. The other 28 were kept, with 72 corrections and eight models |
+| `--faults 2 --kinds kill-witnesses`, since the first had drawn none | 2446658 | Two of three witnesses, twice | 1,726 of 1,919 | All 29 kept. Commits came again within 12 s of the restart |
+
+**The two statements were refused by a full queue,** 2 s after another gateway had stopped: "Too many small joins and scorings are waiting". The checker's clients share one user name, for which that queue has only a few places.
+Those that change gateway at every statement all skipped the absent one, and eleven statements met at the next. That refusal is [documented](../docs/analysts.md#queues), and nothing was changed or lost. But it came only in a restart, so the restart did cost those statements.
+We left the rule and the load as they were, and did not repeat the run. Excusing full queues would also excuse a restart that makes statements pile up. A name for each client would be as strict, but changes every seed's load, and needs a second reader.
+
+All three long queries ended rightly on the gateways that were leaving. Only one fault struck a scan in its midst, so the evidence on kept samples is thin. Recovery missed its targets three times, with up to 33 s.
+
+**The loader** was given 136 variants of a CSV and a JSON file, as people and spreadsheets write them. None was misread, and nothing was changed. Thirteen were refused with their cause.
+Where numbers had units, brackets or other marks, the column stayed text, with a note that names the line and the value. A spreadsheet's serial dates load as the numbers that they are.

@@ -1,6 +1,6 @@
 # What Weft newly promises with format 5
 
-This is what the documents and the changelog promise at format 5, and did not at 45dc9e81. It was written from their changes alone.
+This is what the documents and the changelog promise at format 5, and did not at 45dc9e81. It was written from their changes, by someone who had written none of the system.
 The list is frozen: a promise stays on it even if a document is later changed.
 P1 to P246 in [the first](promises.md) and [the second list](promises-at-377fade0.md) still hold, unless the last table here says that they changed.
 A source is a page of `docs/`, except for README.md and CHANGELOG.md. The last column names the rules of [`weft faults`](../testing/faults/README.md); where it is empty, no record of clients under faults judges the promise.

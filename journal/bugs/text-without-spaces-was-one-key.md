@@ -14,4 +14,7 @@
 **Fix.** In Thai, Lao, Khmer, Myanmar and kana, each two adjacent letters are a word. To tell text from names, five such characters count as one word.
 The JDK's `BreakIterator` has a dictionary for Thai, but none for the others, and a later JDK could part a stored model's text otherwise. We have not measured a model's quality on such text.
 
+**A second reading** accepted it. Fifteen texts that mix these scripts with Latin, digits, ideographs, emoji and stray marks were parted as documented, and 300,000 random ones without a failure.
+A pair may span two such scripts, and a variation selector counts as a mark. Neither does harm.
+
 **Cost.** No release has free text, so every model of formats 1 to 4 keeps its keys. A model from a build in between, with these scripts in a column of free text, must be made again.

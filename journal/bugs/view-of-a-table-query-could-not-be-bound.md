@@ -13,4 +13,7 @@
 
 **Fix.** Each pair of brackets around it gets a name, and the columns' mentions follow, as they do for a table that is named with its schema.
 
+**A second reading** compared 44 nested forms with their queries, before and after the tables' columns changed places. No view had a wrong row, but ten were still refused, such as `TABLE a UNION TABLE b ORDER BY a.x`.
+A set operation keeps the names of its first operand. It now passes them on like brackets, and is enclosed if it has an `ORDER BY`.
+
 **Cost.** None.

@@ -147,7 +147,9 @@ public final class Faults implements Callable<Integer> {
      * This lets the rules on deleted rows and drawn samples be judged; the gain is coverage, not speed. It is off so that
      * a seed keeps its workload. Turn it on after a change to deletions or to the feed. See journal/promise-checks.md.
      */
-    @Option(names = "--corrections", description = "Also correct tables from several clients at once, and train on them.")
+    @Option(
+            names = "--corrections",
+            description = "Also correct tables from several clients at once, and train on them.")
     private boolean corrections;
 
     /**

@@ -153,7 +153,11 @@ final class SickAndAbsentNodesTest {
             Pages.awaitReady(follower);
             sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(own));
             try {
-                Await.until("it refuses", () -> send(follower, "POST", "/v1/statement", "SELECT 1").statusCode() == 503);
+                Await.until(
+                        "it refuses",
+                        () -> send(follower, "POST", "/v1/statement", "SELECT 1")
+                                        .statusCode()
+                                == 503);
                 assertThat(Pages.get(follower, "/ready").statusCode()).isEqualTo(503);
             } finally {
                 sql.run("ANNOUNCE NODE '%s' BACK".formatted(own));

@@ -79,13 +79,18 @@ final class AbsenceRules {
                 .flatMap(call -> call.rows().stream())
                 .map(List::getFirst)
                 .toList();
-        long left = witnesses.stream().filter(node -> !fault.nodes().contains(node)).count();
+        long left =
+                witnesses.stream().filter(node -> !fault.nodes().contains(node)).count();
         return witnesses.size() > 2
                 ? 2 * left <= witnesses.size()
-                : witnesses.size() == 2 && left == 0 && history.setup().gateways().size() < 5;
+                : witnesses.size() == 2
+                        && left == 0
+                        && history.setup().gateways().size() < 5;
     }
 
     private static Optional<Call> lastBefore(Fault fault, List<Call> calls) {
-        return calls.reversed().stream().filter(call -> call.end() <= fault.start()).findFirst();
+        return calls.reversed().stream()
+                .filter(call -> call.end() <= fault.start())
+                .findFirst();
     }
 }

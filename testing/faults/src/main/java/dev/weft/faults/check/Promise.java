@@ -18,7 +18,8 @@ public enum Promise {
     DELETES_KEPT("deleted rows do not come back", TableRules::deletesKept),
     ROWS_CHANGE_APART("changes to different rows both succeed", CorrectionRules::changeApart),
     CORRECTIONS_HOLD("a correction shows whole, once and for good", CorrectionRules::hold),
-    TRAINS_ON_LIVE_ROWS("a corrected table trains to the bits of one that was always right", CorrectionRules::trainAlike),
+    TRAINS_ON_LIVE_ROWS(
+            "a corrected table trains to the bits of one that was always right", CorrectionRules::trainAlike),
     MERGES_UNNOTICED("a merge makes no version and fails no statement", MergeRules::goUnnoticed),
     HISTORY_HOLDS("earlier versions and dropped tables are kept as they were", HistoryRules::holds),
     UPDATES_IN_ORDER("updates of a row are made once, in one order", MarkRules::oneOrder),

@@ -77,7 +77,13 @@ enum Harm {
     /** No other fault may come meanwhile if the operator must know which gateways run, or if a commit is expected. */
     boolean comesAlone() {
         return switch (this) {
-            case RECOVER, RECOVER_BEHIND, FILL_UNTIL_COMMIT, RESTART_ANNOUNCED, RESTART_BUSY, RESTART_RACK, KILL_WITNESSES -> true;
+            case RECOVER,
+                    RECOVER_BEHIND,
+                    FILL_UNTIL_COMMIT,
+                    RESTART_ANNOUNCED,
+                    RESTART_BUSY,
+                    RESTART_RACK,
+                    KILL_WITNESSES -> true;
             default -> false;
         };
     }

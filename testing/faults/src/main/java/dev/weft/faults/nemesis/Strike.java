@@ -135,8 +135,14 @@ final class Strike {
                 operator.announceAbsence(victims.getFirst().name());
                 whileDead(_ -> {});
             }
-            case RESTART_BUSY -> restartBusy(operator, () -> operator.announceAbsence(victims.getFirst().name()));
-            case RESTART_RACK -> restartBusy(operator, () -> operator.announceAbsence(victims.getFirst().rack().orElseThrow(), names()));
+            case RESTART_BUSY ->
+                restartBusy(
+                        operator,
+                        () -> operator.announceAbsence(victims.getFirst().name()));
+            case RESTART_RACK ->
+                restartBusy(
+                        operator,
+                        () -> operator.announceAbsence(victims.getFirst().rack().orElseThrow(), names()));
             case KILL_WITNESSES -> {
                 operator.noteWitnesses();
                 whileDead(_ -> {});
@@ -373,8 +379,7 @@ final class Strike {
     private void restart() {
         Node.kill(victims);
         long now = recorder.now();
-        recorder.add(new Fault(
-                kind.toString(), Effect.DOWN, names(), now, now, storm));
+        recorder.add(new Fault(kind.toString(), Effect.DOWN, names(), now, now, storm));
         victims.forEach(Node::start);
     }
 

@@ -51,11 +51,14 @@ enum Victims {
             case MINORITY -> shuffled.stream().limit((nodes.size() - 1) / 2);
             case GATEWAYS_IN_MINORITY ->
                 Stream.concat(rig.gateways().stream(), workers).limit(Math.max(count, nodes.size() / 2));
-            case RACK -> shuffled.stream()
-                    .map(node -> nodes.stream().filter(other -> other.rack().equals(node.rack())).toList())
-                    .min(Comparator.comparingInt(List::size))
-                    .orElseThrow()
-                    .stream();
+            case RACK ->
+                shuffled.stream()
+                        .map(node -> nodes.stream()
+                                .filter(other -> other.rack().equals(node.rack()))
+                                .toList())
+                        .min(Comparator.comparingInt(List::size))
+                        .orElseThrow()
+                        .stream();
             case HALF_OF_WITNESSES -> {
                 int witnesses = Math.min(WITNESSES_MAX, nodes.size() - count);
                 yield workers.skip(witnesses > 2 ? witnesses / 2 : 0);

@@ -122,7 +122,9 @@ public enum Ask {
                     LOOKUP,
                     MARKS,
                     PUBLISHED,
- PARTS, RETRAINED, LONG_READ,
+                    PARTS,
+                    RETRAINED,
+                    LONG_READ,
                     RELEASES -> true;
             case EXPORT,
                     DISKS,
@@ -144,7 +146,11 @@ public enum Ask {
                     TAG,
                     UNTAG,
                     RESTORE,
- CORRECT, RETRAIN, HEALTH, WITNESSES, ANNOUNCE,
+                    CORRECT,
+                    RETRAIN,
+                    HEALTH,
+                    WITNESSES,
+                    ANNOUNCE,
                     OTHER -> false;
         };
     }

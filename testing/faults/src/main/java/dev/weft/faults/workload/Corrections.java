@@ -23,8 +23,9 @@ final class Corrections {
     private static final int TARGET = 60;
 
     private static final String RARE = "id * id % 1009 < 30";
-    private static final String ROWS = "(SELECT id, id %% %d AS part FROM UNNEST(sequence(0, %d)) a(i), UNNEST(sequence(i * %1$d, i * %1$d + %1$d - 1)) b(id))"
-            .formatted(Parts.ALL, Parts.ROWS_IN_EACH - 1);
+    private static final String ROWS =
+            "(SELECT id, id %% %d AS part FROM UNNEST(sequence(0, %d)) a(i), UNNEST(sequence(i * %1$d, i * %1$d + %1$d - 1)) b(id))"
+                    .formatted(Parts.ALL, Parts.ROWS_IN_EACH - 1);
 
     private final Crew crew;
     private final String prefix;

@@ -42,7 +42,9 @@ public final class Operator {
     }
 
     boolean isWellWith(int nodes) {
-        var health = new Statement(Ask.HEALTH, "nodes",
+        var health = new Statement(
+                Ask.HEALTH,
+                "nodes",
                 "SELECT count_if(alive AND health <> 'away'), count(*), coalesce(sum(missing_copies), 0) FROM system.nodes");
         var well = List.of(List.of(String.valueOf(nodes), String.valueOf(nodes), "0"));
         return crew.gateways().stream().allMatch(_ -> client.send(health).rows().equals(well));
@@ -119,7 +121,8 @@ public final class Operator {
                 FROM %s""".formatted(anyTable.name()));
         crew.gateways().stream()
                 .filter(gateway -> machines.contains(gateway.name()))
-                .forEach(gateway -> crew.once(() -> crew.client("long-reader", gateway).send(read)));
+                .forEach(gateway ->
+                        crew.once(() -> crew.client("long-reader", gateway).send(read)));
     }
 
     /** Puts into the record which workers witness the catalog. */

@@ -667,7 +667,9 @@ final class PromiseTest {
                 .mapToObj(each -> each + " "
                         + (each == part
                                 ? counts
-                                : Parts.Mistake.in(each).counts(each < 3).stream().map(String::valueOf).collect(Collectors.joining(" "))))
+                                : Parts.Mistake.in(each).counts(each < 3).stream()
+                                        .map(String::valueOf)
+                                        .collect(Collectors.joining(" "))))
                 .toArray(String[]::new);
         answer("analyst", second, Ask.PARTS, "c", NO_ARGUMENT, rows);
     }

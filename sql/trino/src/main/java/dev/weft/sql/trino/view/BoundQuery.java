@@ -183,7 +183,8 @@ final class BoundQuery {
             start = bare ? start : tokens.startOf(heir);
             Query query = queriesByBody.get(heir);
             // Only its own ORDER BY can name a set operation's columns, and a recursive query must stay one.
-            if (operands.contains(heir) || (bare && requireNonNull(query).getOrderBy().isEmpty())) {
+            if (operands.contains(heir)
+                    || (bare && requireNonNull(query).getOrderBy().isEmpty())) {
                 continue;
             }
             var span = new Span(start, start + QueryTokens.lengthOf(heir));
