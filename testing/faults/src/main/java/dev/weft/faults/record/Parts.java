@@ -1,5 +1,6 @@
 package dev.weft.faults.record;
 
+import java.util.Collections;
 import java.util.List;
 
 /** A table that is written with mistakes. Its rows are dealt into parts, and each of the first few is put right by one statement. */
@@ -10,19 +11,11 @@ public final class Parts {
 
     public enum Mistake {
         /** The rows do not belong, and {@code DELETE} removes them. */
-        SPURIOUS(List.of(ROWS_IN_EACH, ROWS_IN_EACH, 0), List.of(0, 0, 0)),
+        SPURIOUS,
         /** Their labels are wrong, and {@code UPDATE} changes them. */
-        MISLABELLED(List.of(ROWS_IN_EACH, ROWS_IN_EACH, 0), List.of(ROWS_IN_EACH, ROWS_IN_EACH, ROWS_IN_EACH)),
+        MISLABELLED,
         /** Half have wrong labels and half are missing, and {@code MERGE} mends both. */
-        INCOMPLETE(List.of(ROWS_IN_EACH / 2, ROWS_IN_EACH / 2, 0), List.of(ROWS_IN_EACH, ROWS_IN_EACH, ROWS_IN_EACH));
-
-        private final List<Integer> before;
-        private final List<Integer> after;
-
-        Mistake(List<Integer> before, List<Integer> after) {
-            this.before = before;
-            this.after = after;
-        }
+        INCOMPLETE;
 
         public static Mistake in(long part) {
             return values()[(int) (part % values().length)];
@@ -30,7 +23,11 @@ public final class Parts {
 
         /** The part's rows, distinct ids and right labels. */
         public List<Integer> counts(boolean corrected) {
-            return corrected ? after : before;
+            if (corrected) {
+                return Collections.nCopies(3, this == SPURIOUS ? 0 : ROWS_IN_EACH);
+            }
+            int rows = this == INCOMPLETE ? ROWS_IN_EACH / 2 : ROWS_IN_EACH;
+            return List.of(rows, rows, 0);
         }
     }
 

@@ -9,6 +9,8 @@ import dev.weft.faults.record.Ask;
 import dev.weft.faults.record.Event.Call;
 import dev.weft.faults.record.Parts;
 import dev.weft.faults.record.Parts.Mistake;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -30,7 +32,7 @@ final class Corrections {
     private final Crew crew;
     private final String prefix;
     private final long seed;
-    private volatile int round;
+    private final AtomicInteger round = new AtomicInteger();
 
     Corrections(Crew crew, String prefix, long seed) {
         this.crew = crew;
@@ -52,7 +54,7 @@ final class Corrections {
     }
 
     private void correctAndTrain(Client client) {
-        round++;
+        round.incrementAndGet();
         client.insist(create(
                 "(%s) <> (part < %d)".formatted(RARE, Parts.MISTAKEN),
                 "NOT (%s AND id / %d %% 2 = 0)".formatted(has(Mistake.INCOMPLETE), Parts.ALL)));
@@ -79,7 +81,7 @@ final class Corrections {
                 CREATE MODEL IF NOT EXISTS %s WITH (label = 'rare', id = 'id', hidden = ARRAY[16], batch_size = 128, seed = %d) \
                 AS SELECT id, id * id %% 1009 + 0e0 AS x, reduce(sequence(1, 300), id + 0e0, (s, k) -> sin(s + id), s -> s) AS y, rare \
                 FROM %s""".formatted(model, seed, table())));
-        if (round == 0) {
+        if (round.get() == 0) {
             client.demand(new Statement(Ask.OTHER, model, "EXPLAIN " + train));
         }
         client.insist(new Statement(Ask.RETRAIN, model, train));
@@ -91,11 +93,14 @@ final class Corrections {
     }
 
     private String table() {
-        return prefix + round;
+        return prefix + round.get();
     }
 
     private static String has(Mistake mistake) {
-        return "(part < %d AND part %% %d = %d)".formatted(Parts.MISTAKEN, Mistake.values().length, mistake.ordinal());
+        return IntStream.range(0, Parts.MISTAKEN)
+                .filter(part -> Mistake.in(part) == mistake)
+                .mapToObj(String::valueOf)
+                .collect(Collectors.joining(", ", "(part IN (", "))"));
     }
 
     private Statement create(String label, String filter) {
