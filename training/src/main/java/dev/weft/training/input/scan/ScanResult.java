@@ -226,7 +226,7 @@ public final class ScanResult implements AutoCloseable {
     }
 
     /**
-     * Calls each node, and fails as soon as one is known to be down. A node that falls silent would otherwise hold the
+     * Calls each node, and fails once one has been down for a while. A node that falls silent would otherwise hold the
      * scan up until its call timed out.
      */
     private void onEach(Collection<String> nodes, Consumer<Member> call) {
@@ -244,6 +244,7 @@ public final class ScanResult implements AutoCloseable {
     }
 
     private void call(Collection<String> nodes, Set<String> needed, Consumer<Member> call) {
+        var watch = new DownWatch(node.membership()::isAlive, node.clock());
         FanOut.run(
                 nodes,
                 id -> {
@@ -255,7 +256,7 @@ public final class ScanResult implements AutoCloseable {
                     }
                 },
                 () -> {
-                    if (!needed.stream().allMatch(node.membership()::isAlive)) {
+                    if (watch.hasLostAnyOf(needed)) {
                         throw nodeLost();
                     }
                 });
