@@ -3,6 +3,7 @@ package dev.weft.acceptance.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.base.Deadline;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
@@ -14,7 +15,9 @@ import java.net.Socket;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,6 +101,41 @@ final class WorkerLossTest {
         assertThat(sql.rows("SELECT count(*), sum(n) FROM days")).containsExactly(List.of(200L, 20_100L));
         assertThat(sql.column("SELECT bucket FROM \"crumbs$files\"")).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
         assertThat(sql.rows("SELECT count(*), sum(n) FROM crumbs")).containsExactly(List.of(200L, 20_100L));
+    }
+
+    /** A paused node still gets its share of the work, until its silence is noticed. */
+    @Test
+    void aScanThatHasLostOneWorkerOutwaitsTheNext() {
+        sql.execute("CREATE TABLE points WITH (bucketed_by = ARRAY['n'], bucket_count = 12) AS"
+                + " SELECT n, sin(n) AS x FROM TABLE(sequence(1, 1000000)) t(n)");
+        String create = "CREATE OR REPLACE MODEL m WITH (label = 'y', hidden = ARRAY[4]) AS"
+                + " SELECT a.x, b.x > 0 AS y FROM points a JOIN points b ON a.n = b.n + 1";
+        String lost = "SELECT count(*) FROM system.runtime.queries WHERE source = 'weft' AND state = 'FAILED'"
+                + " AND query LIKE '%feed_scan%'";
+        cluster.node(1).pause();
+        try {
+            sql.execute(create);
+        } finally {
+            cluster.node(1).resume();
+        }
+        cluster.awaitHealthy();
+        long lostAtFirst = sql.longValue(lost);
+        assertThat(lostAtFirst).isPositive();
+
+        String down = "SELECT count(*) FROM system.nodes WHERE health = 'down'";
+        try (Sql other = cluster.connect()) {
+            cluster.node(2).pause();
+            CompletableFuture<Void> created = CompletableFuture.runAsync(() -> other.execute(create));
+            try {
+                Await.until("it is down", () -> sql.longValue(down) > 0);
+                Await.until("it has been down for a while", Deadline.after(Duration.ofSeconds(2))::passed);
+            } finally {
+                cluster.node(2).resume();
+            }
+            created.join();
+        }
+        cluster.awaitHealthy();
+        assertThat(sql.longValue(lost)).isEqualTo(lostAtFirst);
     }
 
     @Test

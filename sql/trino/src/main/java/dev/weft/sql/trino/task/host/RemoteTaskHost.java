@@ -10,11 +10,11 @@ import io.trino.operator.PageTooLargeException;
 import io.trino.server.TaskUpdateRequest;
 
 /** The tasks of another node, reached through its {@link TaskService}. */
-record RemoteTaskHost(TaskRpc rpc, TaskCalls calls, TaskCalls.Boot self) implements TaskHost {
+record RemoteTaskHost(TaskRpc rpc, TaskCalls calls, TaskCalls.Boot self, Patience patience) implements TaskHost {
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {
-        RpcMessage<TaskCalls.Update> request =
-                new RpcMessage<>(new TaskCalls.Update(task.toString(), self), calls.encode(update));
+        RpcMessage<TaskCalls.Update> request = new RpcMessage<>(
+                new TaskCalls.Update(task.toString(), self, patience.of(task.queryId())), calls.encode(update));
         return calls.decode(call(task, TaskCalls.UPDATE, request).data(), TaskStatus.class);
     }
 
@@ -41,7 +41,7 @@ record RemoteTaskHost(TaskRpc rpc, TaskCalls calls, TaskCalls.Boot self) impleme
 
     private <Q, R> RpcMessage<R> call(TaskId task, Endpoint<Q, R> endpoint, RpcMessage<Q> request) {
         try {
-            return rpc.call(endpoint, request, task.attemptId());
+            return rpc.call(endpoint, request, task.attemptId() + patience.of(task.queryId()));
         } catch (RemoteFailure e) {
             throw e.is(PageTooLargeException.class)
                     ? new PageTooLargeException()

@@ -42,7 +42,7 @@ final class TaskCalls {
         }
     }
 
-    record Update(String task, Boot gateway) {}
+    record Update(String task, Boot gateway, int patience) {}
 
     record Watch(String task, Seen seen) {}
 

@@ -17,10 +17,12 @@ public final class TaskHosts {
     private final Membership membership;
     private final LocalTaskHost local;
     private final TaskCalls taskCalls;
+    private final Patience patience;
     private final Map<Address, TaskHost> others = new ConcurrentHashMap<>();
 
     @Inject
-    TaskHosts(ClusterNode node, LocalTaskHost local, TaskCalls taskCalls) {
+    TaskHosts(ClusterNode node, LocalTaskHost local, TaskCalls taskCalls, Patience patience) {
+        this.patience = patience;
         this.self = TaskCalls.Boot.of(node);
         this.rpc = node.rpc();
         this.membership = node.membership();
@@ -33,7 +35,7 @@ public final class TaskHosts {
     }
 
     private TaskHost remote(Address address) {
-        return new RemoteTaskHost(new TaskRpc(rpc, address, () -> isAlive(address)), taskCalls, self);
+        return new RemoteTaskHost(new TaskRpc(rpc, address, () -> isAlive(address)), taskCalls, self, patience);
     }
 
     private boolean isAlive(Address address) {

@@ -16,6 +16,7 @@ public final class TaskService {
     private final MemoryCalls memoryCalls;
     private final PlanningThreads heavy;
     private final OrphanedTaskReaper orphanedTaskReaper;
+    private final Patience patience;
 
     @Inject
     TaskService(
@@ -23,7 +24,9 @@ public final class TaskService {
             TaskCalls taskCalls,
             MemoryCalls memoryCalls,
             PlanningThreads heavy,
-            OrphanedTaskReaper orphanedTaskReaper) {
+            OrphanedTaskReaper orphanedTaskReaper,
+            Patience patience) {
+        this.patience = patience;
         this.orphanedTaskReaper = orphanedTaskReaper;
         this.host = host;
         this.taskCalls = taskCalls;
@@ -37,6 +40,7 @@ public final class TaskService {
         rpc.handleWithBytes(TaskCalls.UPDATE, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
             orphanedTaskReaper.note(task, call.value().gateway());
+            patience.grant(task.queryId(), call.value().patience());
             return reply(() -> host.update(task, taskCalls.decode(call.data(), TaskUpdateRequest.class)));
         });
         rpc.handleWithBytes(TaskCalls.WATCH, call -> {

@@ -4,10 +4,12 @@ import com.google.common.collect.Multimap;
 import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.trino.admission.Pace;
 import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.nodes.LiveNodes;
+import dev.weft.sql.trino.task.host.Patience;
 import dev.weft.sql.trino.task.host.TaskHosts;
 import dev.weft.sql.trino.task.host.TaskLocations;
 import io.airlift.concurrent.BoundedExecutor;
@@ -50,6 +52,7 @@ public final class RunningTasks implements RemoteTaskFactory {
     private final TaskHosts hosts;
     private final DynamicFilterService filters;
     private final Pace pace;
+    private final Patience patience;
     private final Map<RemoteTask, Start> tasks = new ConcurrentHashMap<>();
     private final Executor listeners = new BoundedExecutor(
             Executors.newCachedThreadPool(
@@ -59,7 +62,8 @@ public final class RunningTasks implements RemoteTaskFactory {
     private record Start(InternalNode node, Optional<String> bootId, long nanos, boolean ofSystem) {}
 
     @Inject
-    RunningTasks(LiveNodes nodes, TaskHosts hosts, DynamicFilterService filters, Pace pace) {
+    RunningTasks(LiveNodes nodes, TaskHosts hosts, DynamicFilterService filters, Pace pace, Patience patience) {
+        this.patience = patience;
         this.nodes = nodes;
         this.hosts = hosts;
         this.filters = filters;
@@ -90,10 +94,19 @@ public final class RunningTasks implements RemoteTaskFactory {
                 Optional.empty(),
                 new TaskStats(Instant.now(), null));
         boolean ofSystem = QueryOrigin.isSystem(session);
+        boolean ofAScan = ofSystem && session.getSystemProperty(InternalQuery.REPEATABLE, Boolean.class);
+        if (ofAScan) {
+            patience.beginScan(id.queryId());
+        }
         PlacedTask task = new PlacedTask(
                 new TaskAssignment(id, session, fragment, credentials, summary, filters),
                 hosts.at(address),
-                new TaskStatusTracker(initial, listeners, failure -> learnFrom(address, failure, ofSystem)),
+                new TaskStatusTracker(initial, listeners, failure -> {
+                    if (ofAScan && WeftError.NODE_FAILED.toErrorCode().equals(failure.errorCode())) {
+                        patience.loseScan(id.queryId());
+                    }
+                    learnFrom(address, failure, ofSystem);
+                }),
                 new Outbox(fragment::isPartitionedSources, buffers),
                 new SplitQueue(
                         splitsOfNode, SystemSessionProperties.getMaxUnacknowledgedSplitsPerTask(session), listeners),
@@ -107,7 +120,10 @@ public final class RunningTasks implements RemoteTaskFactory {
 
     public void failThoseOfDeadNodes() {
         tasks.forEach((task, start) -> {
-            boolean dead = start.bootId().isEmpty() || !start.bootId().equals(nodes.bootId(task.getNodeId()));
+            Optional<String> now = nodes.bootId(task.getNodeId());
+            // A node that is down may be back in a moment, so a patient task leaves it to its own calls to give up.
+            boolean dead = start.bootId().isEmpty()
+                    || (now.isEmpty() ? patience.of(task.getTaskId().queryId()) == 0 : !now.equals(start.bootId()));
             // Only the system's own tasks are moved off a stuck node. A client's task may be what holds the threads,
             // and would do the same to the next node.
             if (dead || (start.ofSystem() && nodes.isAvoidedAsStuck(start.node()))) {
