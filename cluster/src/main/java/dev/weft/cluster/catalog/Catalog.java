@@ -145,7 +145,7 @@ public interface Catalog {
         return Optional.empty();
     }
 
-    /** Whether the only gateway's answers have lately had to wait for its witnesses' disks. */
+    /** Whether this gateway's answers have lately had to wait for its witnesses' disks. */
     default boolean awaitsSlowWitnesses() {
         return false;
     }

@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 public final class RemoteCatalog implements Catalog {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
 
+    /** How long a gateway that is late has to say why, if there are others to turn to. */
+    private static final Duration GLANCE = Duration.ofMillis(200);
+
     private final Rpc rpc;
     private final Supplier<List<Address>> gateways;
     private final SnapshotPublisher publisher;
@@ -100,16 +103,23 @@ public final class RemoteCatalog implements Catalog {
                 return rpc.call(gateway, endpoint, request, deadline.remainingUpTo(ATTEMPT_TIMEOUT));
             } catch (ClusterException e) {
                 // A call that begins afresh would wait for a later revision each time.
-                if (candidates.size() == 1
-                        && e instanceof Unreachable
+                if (e instanceof Unreachable
                         && !deadline.passed()
-                        && rpc.call(gateway, CatalogService.IS_SLOW, null, deadline.remainingUpTo(ATTEMPT_TIMEOUT))) {
+                        && isSlow(gateway, deadline.remainingUpTo(candidates.size() == 1 ? ATTEMPT_TIMEOUT : GLANCE))) {
                     return rpc.call(gateway, endpoint, request, CatalogRetries.SLOW_DISK_PATIENCE);
                 }
                 gatewayIndex = index + 1;
                 throw e;
             }
         });
+    }
+
+    private boolean isSlow(Peer gateway, Duration timeout) {
+        try {
+            return rpc.call(gateway, CatalogService.IS_SLOW, null, timeout);
+        } catch (ClusterException _) {
+            return false;
+        }
     }
 
     @Override

@@ -67,6 +67,11 @@ public final class Leadership {
         return lead.readIndex();
     }
 
+    /** On the leader, whether a change waits for witnesses although most of them answer a read, which needs no disk. */
+    boolean awaitsWitnessesDisks() throws InterruptedException {
+        return supervisor.replica().awaitsWitnesses(readIndex().term());
+    }
+
     /** On the leader, does {@link RaftCatalog#settleUpTo}. */
     Instant settleUpTo(Instant moment) throws InterruptedException {
         Instant now = dates.settleUpTo(moment, Deadline.after(TIMEOUT.dividedBy(2)));

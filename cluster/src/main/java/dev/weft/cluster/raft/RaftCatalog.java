@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.catalog.CatalogState;
 import dev.weft.cluster.catalog.CatalogUnavailable;
+import dev.weft.cluster.catalog.GatewayNotAnswering;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.SnapshotPublisher;
 import dev.weft.cluster.catalog.Transaction;
@@ -48,6 +49,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -71,6 +73,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private static final Endpoint<Void, LogPosition> LAST_COMMIT =
             new Endpoint<>("raft.last-commit", Void.class, LogPosition.class);
 
+    private static final Endpoint<Void, Boolean> AWAITS_DISKS =
+            new Endpoint<>("raft.awaits-disks", Void.class, Boolean.class);
     private static final Endpoint<Instant, Instant> SETTLE =
             new Endpoint<>("raft.settle", Instant.class, Instant.class);
     private static final Endpoint<Leaving, String> MAY_LEAVE =
@@ -96,6 +100,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("catalog-poll-", 0).factory());
+
+    /** Until when the leader's word holds that the panel's disks are what keeps the catalog waiting. */
+    private volatile Deadline panelSlowUntil = Deadline.after(Duration.ZERO);
 
     /**
      * @param rpc for the gateways alone, and served by platform threads so that no other work can delay an election
@@ -139,6 +146,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         rpc.handle(
                 MAY_LEAVE,
                 asked -> leadership.leaversWaitFor(asked.leavers, asked.staying).orElse(null));
+        rpc.handle(AWAITS_DISKS, _ -> leadership.awaitsWitnessesDisks());
         rpc.handle(SETTLE, leadership::settleUpTo);
         rpc.handle(GatewayClocks.COMPARE, clocks::answer);
         rpc.handleWithBytes(
@@ -169,49 +177,87 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         return own.isEmpty() ? publisher.latest().get(CLUSTER_KEY, String.class).orElse("") : own;
     }
 
+    /** A read waits for the changes that are under way, so it is as patient with the witnesses' disks as they are. */
     @Override
     public Snapshot snapshot(String... prefixes) {
-        return CatalogRetries.repeat(deadline -> {
-            barrier.pass(this::catchUpWithLeader, deadline);
-            return summons.witnessed(deadline);
-        });
+        return outlastingSlowDisks(
+                () -> panelSlowUntil,
+                patience -> CatalogRetries.repeat(deadline -> {
+                    barrier.pass(end -> catchUpWithLeader(end, patience), deadline);
+                    return summons.witnessed(deadline);
+                }));
     }
 
-    private Void catchUpWithLeader(Deadline deadline) throws InterruptedException {
+    /** Makes a call again for as long as there are signs that it only waits for a disk. */
+    private static <T> T outlastingSlowDisks(Supplier<Deadline> signsLapse, Function<Deadline, T> call) {
+        Deadline patience = Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE);
+        while (true) {
+            try {
+                return call.apply(patience);
+            } catch (CatalogUnavailable e) {
+                if (signsLapse.get().passed()
+                        || patience.passed()
+                        || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Void catchUpWithLeader(Deadline deadline, Deadline patience) throws InterruptedException {
         Address leader = leadership.requireLeader();
         Replica replica = replica();
         LogPosition lastCommit = leader.equals(self)
                 ? leadership.readIndex()
                 : rpc.call(Peer.at(leader), LAST_COMMIT, null, deadline.remainingUpTo(Leadership.TIMEOUT));
-        replica.awaitApplied(lastCommit, deadline);
+        replica.awaitApplied(lastCommit, outwaitPanel(leader, lastCommit, deadline, patience));
         replica.gate().vouchedFor();
         replica.coldStart().end();
         return null;
     }
 
-    /** Waits longer than for a majority, for as long as there are signs that the change only waits for a disk. */
+    /**
+     * Waits for a change, and puts the deadline off whenever the leader says that witnesses are still syncing. A round that began
+     * afresh would wait for a later change each time.
+     */
+    private Deadline outwaitPanel(Address leader, LogPosition change, Deadline deadline, Deadline patience)
+            throws InterruptedException {
+        while (true) {
+            Deadline step = Deadline.after(deadline.remainingUpTo(SUBMIT_WAIT));
+            if (replica().machine().awaitApplied(change, step) || !step.passed() || deadline.passed()) {
+                return deadline;
+            }
+            if (awaitsWitnessesDisks(leader, deadline)) {
+                if (patience.passed()) {
+                    throw new GatewayNotAnswering("the disks of the workers that witness the commits are slow");
+                }
+                deadline = Deadline.after(CatalogRetries.PATIENCE);
+                panelSlowUntil = deadline;
+            }
+        }
+    }
+
+    private boolean awaitsWitnessesDisks(Address leader, Deadline deadline) throws InterruptedException {
+        try {
+            return leader.equals(self)
+                    ? leadership.awaitsWitnessesDisks()
+                    : rpc.call(Peer.at(leader), AWAITS_DISKS, null, deadline.remainingUpTo(Leadership.TIMEOUT));
+        } catch (ClusterException _) {
+            return false;
+        }
+    }
+
     @Override
     public TransactionOutcome commit(Transaction transaction) {
         byte[] encoded = transaction.encode();
-        Deadline patience = Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE);
         AtomicReference<Deadline> underWayUntil = new AtomicReference<>(Deadline.after(Duration.ZERO));
         Runnable underWay = () -> underWayUntil.set(Deadline.after(Leadership.TIMEOUT));
-        while (true) {
-            Optional<TransactionOutcome> decided;
-            try {
-                decided = CatalogRetries.repeat(
-                        isInLongOutage() ? Duration.ZERO : CatalogRetries.PATIENCE,
-                        deadline -> decide(transaction.requestId(), encoded, underWay, deadline));
-            } catch (CatalogUnavailable e) {
-                if (underWayUntil.get().passed()
-                        || patience.passed()
-                        || Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
-                continue;
-            }
-            return decided.orElseThrow(CatalogState::forgotten);
-        }
+        return outlastingSlowDisks(
+                        underWayUntil::get,
+                        _ -> CatalogRetries.repeat(
+                                isInLongOutage() ? Duration.ZERO : CatalogRetries.PATIENCE,
+                                deadline -> decide(transaction.requestId(), encoded, underWay, deadline)))
+                .orElseThrow(CatalogState::forgotten);
     }
 
     /** Returns an outcome only once {@link #latest} shows it, since callers look there for what they have committed. */
@@ -253,12 +299,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public Instant settleUpTo(Instant moment) {
-        return CatalogRetries.repeat(deadline -> {
-            Address leader = leadership.requireLeader();
-            return leader.equals(self)
-                    ? leadership.settleUpTo(moment)
-                    : rpc.call(Peer.at(leader), SETTLE, moment, deadline.remainingUpTo(Leadership.TIMEOUT));
-        });
+        return outlastingSlowDisks(
+                () -> panelSlowUntil,
+                _ -> CatalogRetries.repeat(deadline -> {
+                    Address leader = leadership.requireLeader();
+                    return leader.equals(self)
+                            ? leadership.settleUpTo(moment)
+                            : rpc.call(Peer.at(leader), SETTLE, moment, deadline.remainingUpTo(Leadership.TIMEOUT));
+                }));
     }
 
     @Override
@@ -382,7 +430,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public boolean awaitsSlowWitnesses() {
-        return summons.awaitsSlowDisks();
+        return summons.awaitsSlowDisks() || !panelSlowUntil.passed();
     }
 
     @Override

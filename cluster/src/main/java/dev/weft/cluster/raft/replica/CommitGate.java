@@ -78,6 +78,11 @@ final class CommitGate {
         return synced.getOrDefault(follower, -1L);
     }
 
+    /** Whether an entry that the gateways have synced waits for witnesses that have been shown it. */
+    synchronized boolean awaitsWitnesses() {
+        return pending != null && !failing.containsAll(calls.keySet());
+    }
+
     private void update(Runnable change) {
         synchronized (this) {
             change.run();

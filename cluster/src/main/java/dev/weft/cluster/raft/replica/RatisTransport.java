@@ -366,6 +366,14 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         return commits == null ? 0 : commits.term();
     }
 
+    boolean awaitsWitnesses(long term) {
+        CommitGate gate;
+        synchronized (this) {
+            gate = commits;
+        }
+        return gate != null && gate.term() == term && gate.awaitsWitnesses();
+    }
+
     private synchronized CommitGate commitsOf(long term) {
         if (commits == null || commits.term() != term) {
             commits = new CommitGate(replica, term, confirmed -> release(term, confirmed));

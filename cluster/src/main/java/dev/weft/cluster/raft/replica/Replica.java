@@ -385,6 +385,11 @@ public final class Replica implements AutoCloseable {
         return transport.acknowledgedBy(follower);
     }
 
+    /** On the leader of a term, whether a change lacks only the word of witnesses. */
+    public boolean awaitsWitnesses(long term) {
+        return transport.awaitsWitnesses(term);
+    }
+
     boolean isCaughtUp() {
         return gate.reached().isPresent() || gate.caughtUp(log.last());
     }
