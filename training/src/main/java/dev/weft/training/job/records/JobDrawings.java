@@ -2,6 +2,7 @@ package dev.weft.training.job.records;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.FileRef;
@@ -20,6 +21,8 @@ import java.util.function.Consumer;
 public record JobDrawings(Catalog catalog, Job job) implements Drawings {
     public static final String PREFIX = "drawn/";
 
+    private static final int TRIES_MAX = 4;
+
     private record Kept(Map<String, FileRef> files) {}
 
     @Override
@@ -32,8 +35,24 @@ public record JobDrawings(Catalog catalog, Job job) implements Drawings {
                 snapshot.get(key(job.id()), Kept.class).map(Kept::files).orElse(Map.of()));
     }
 
+    /** Outlasts a short outage, since the files that an edit adds would go with their lease. */
     @Override
     public void change(Optional<Lease> lease, Consumer<Map<String, FileRef>> edit) {
+        for (int tries = 1; ; tries++) {
+            try {
+                commit(lease, edit);
+                return;
+            } catch (CatalogUnavailable e) {
+                if (tries == TRIES_MAX
+                        || catalog.isInLongOutage()
+                        || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void commit(Optional<Lease> lease, Consumer<Map<String, FileRef>> edit) {
         String key = key(job.id());
         catalog.update(snapshot -> {
             if (Jobs.find(snapshot, job.id()).filter(Job::isActive).isEmpty()) {

@@ -3,6 +3,7 @@ package dev.weft.training.job.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Snapshot;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,22 @@ final class JobsTest {
         assertThat(Jobs.idOfMaker(now(), MODEL, earlier))
                 .as("with a slow clock")
                 .contains(run.job());
+    }
+
+    @Test
+    void aPieceOfAScanIsKeptThroughAShortOutage() {
+        RunId run = startJob();
+        Job job = Jobs.find(now(), run.job()).orElseThrow();
+        var refusals = new AtomicInteger(2);
+
+        new JobDrawings(catalog, job).change(Optional.of(LEASE), kept -> {
+            if (refusals.getAndDecrement() > 0) {
+                throw new CatalogUnavailable("No majority answers");
+            }
+            kept.put("piece", file(3));
+        });
+
+        assertThat(new JobDrawings(catalog, job).all()).containsOnlyKeys("piece");
     }
 
     @Test
