@@ -25,6 +25,7 @@ public final class DirectoryDisk implements Disk {
     private final Path directory;
     private final FileStore volume;
     private final long device;
+    private final WriteBehind.Pace pace = new WriteBehind.Pace();
 
     public DirectoryDisk(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory).toAbsolutePath();
@@ -35,7 +36,7 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public Output create(String name) throws IOException {
-        return new OpenFile(FileChannel.open(directory.resolve(name), CREATE_NEW, WRITE));
+        return new WriteBehind(new OpenFile(FileChannel.open(directory.resolve(name), CREATE_NEW, WRITE)), pace);
     }
 
     @Override
