@@ -30,8 +30,10 @@ final class NodeLog {
         System.setErr(new PrintStream(OutputStream.nullOutputStream()));
         Logging logging = Logging.initialize();
         TALKATIVE.forEach(name -> logging.setLevel(name, Level.WARN));
-        // This logger repeats, for every task, what membership says once: that a node is down.
+        // These loggers repeat what membership says once: that a node is silent. The second also gives the machine's
+        // uptime as the wait, unless that node has answered before.
         logging.setLevel("io.trino.operator.HttpPageBufferClient", Level.OFF);
+        logging.setLevel("io.trino.memory.RemoteNodeMemory", Level.OFF);
         // With --log-levels a node says more, which helps to trace a fault. The finer levels are off because the
         // libraries say much, and the log keeps only 200 MB. Raise a level while you look for a fault. See
         // docs/commands.md.
