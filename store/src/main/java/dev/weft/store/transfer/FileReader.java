@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BanList;
 import dev.weft.cluster.base.Deadline;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.health.Duty;
@@ -136,6 +137,7 @@ public final class FileReader {
             readPiece(new Range(file, position, length), into.slice(into.position(), length));
             into.position(into.position() + length);
             position += length;
+            ProgressWatch.signOfProgress().run();
         }
     }
 

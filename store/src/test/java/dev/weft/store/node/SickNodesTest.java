@@ -3,6 +3,7 @@ package dev.weft.store.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.CopyPlacement;
@@ -15,9 +16,11 @@ import dev.weft.testkit.MemoryCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,6 +63,22 @@ final class SickNodesTest {
         for (StoreNode store : stores) {
             assertThat(store.readAll(file)).isEqualTo(bytes);
         }
+    }
+
+    /** This is how threads that wait for a long read are told from those that are stuck. */
+    @Test
+    void aLongReadShowsProgressWithEachPiece() throws IOException {
+        start(1);
+        FileRef file = write(CopyPlacement.table()).ref();
+        var clock = new SkippingClock();
+        var watch = new ProgressWatch(clock);
+        List<Duration> standstills = new CopyOnWriteArrayList<>();
+        disks.get(0).beforeOpening = () -> {
+            clock.sleep(Duration.ofMinutes(10));
+            standstills.add(watch.look().duration());
+        };
+        assertThat(watch.during(() -> stores.get(0).readAll(file))).isEqualTo(bytes);
+        assertThat(standstills).hasSize(4).allMatch(one -> one.toMinutes() < 20);
     }
 
     @Test

@@ -202,7 +202,8 @@ final class TrinoModules {
                     .toInstance(InternalFunctionBundle.builder()
                             .scalar(FrameBounds.class)
                             .build());
-            binder.bind(TaskExecutor.class).to(QuotaTaskExecutor.class).in(Singleton.class);
+            binder.bind(QuotaTaskExecutor.class).in(Singleton.class);
+            binder.bind(TaskExecutor.class).to(QuotaTaskExecutor.class);
             Multibinder.newSetBinder(binder, Filter.class)
                     .addBinding()
                     .to(RequestMeter.class)

@@ -12,12 +12,14 @@ import dev.weft.sql.models.input.cells.InputColumns;
 import dev.weft.sql.spi.function.Processors;
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.query.PageCodec;
+import dev.weft.sql.spi.statement.LongWait;
 import dev.weft.sql.spi.statement.StatementScope;
 import dev.weft.sql.spi.statement.WorkUnit;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
+import dev.weft.training.input.scan.StageLane;
 import dev.weft.training.input.scan.StageSlot;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -115,12 +117,20 @@ public final class StageFunction extends TableFunction<StageFunction.Handle> {
             case Write write -> {
                 SourceScan scan = Json.read(write.scan(), SourceScan.class);
                 yield Processors.streaming(() -> UserErrors.reported(
-                        () -> new StageWriter(write, scan.task(), scanner.openStage(scan), codec.newWriter(), nodeId)));
+                        () -> new StageWriter(write, scan.task(), open(scan), codec.newWriter(), nodeId)));
             }
             case Read read ->
                 Processors.ofParts(
                         part -> new Reader(Json.read(part.payload(), FileRef.class), read.bucket(), codec.newReader()));
         };
+    }
+
+    /** All nodes fetch a stage's filter from the same few at once, and lookups must get their turns meanwhile. */
+    private StageLane open(SourceScan scan) {
+        if (scan.task() instanceof SourceScan.Stage stage && stage.keys().isPresent()) {
+            LongWait.announce();
+        }
+        return scanner.openStage(scan);
     }
 
     private final class Reader implements TableFunctionSplitProcessor {

@@ -1,7 +1,7 @@
 package dev.weft.sql.spi.statement;
 
 /**
- * Lets a task's work say that it is about to wait for something outside the cluster, such as its client. The engine has
+ * Lets a task's work say that it is about to wait long, as for its client. The engine has
  * few threads, and would otherwise keep one of them for the whole wait.
  */
 public final class LongWait {

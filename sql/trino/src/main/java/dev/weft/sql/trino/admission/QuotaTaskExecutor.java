@@ -10,6 +10,7 @@ import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Heap;
+import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.sql.preempt.TurnRunner;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.sql.spi.statement.LongWait;
@@ -35,7 +36,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Runs tasks in short turns, so that a new one soon gets a thread, and clients' tasks within the node's {@link TokenBucketQuota}. */
 public final class QuotaTaskExecutor implements TaskExecutor {
@@ -63,6 +66,9 @@ public final class QuotaTaskExecutor implements TaskExecutor {
      */
     private final TurnRunner systemTurns;
 
+    /** Hears of each piece of a file that reaches any turn. */
+    private final ProgressWatch reads;
+
     private record Task(
             TaskId id, TaskHandle handle, boolean limited, boolean lookup, long bornNanos, AtomicLong cpuNanos)
             implements TaskHandle {
@@ -83,6 +89,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
         int cores = Heap.queryCores(node.self().cores());
         this.clientTurns = new TurnRunner("turn", cores, cpuQuota::waitNanos);
         this.systemTurns = new TurnRunner("turn", cores, () -> 0);
+        this.reads = new ProgressWatch(node.clock());
         this.heap = heap;
         this.memory = memory.getMemoryPool();
         this.executor = executor;
@@ -119,6 +126,11 @@ public final class QuotaTaskExecutor implements TaskExecutor {
                 task.handle(),
                 intermediate,
                 splits.stream().map(split -> new Turns(task, split)).toList());
+    }
+
+    /** For how long no turn has been given any bytes of a stored file. */
+    public java.time.Duration timeWithoutReads() {
+        return reads.look().duration();
     }
 
     @Override
@@ -161,7 +173,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
                 return outcomeOf(overrun);
             }
             if (!task.limited()) {
-                return outcomeOf(systemTurns.run(cpuQuota::exempt, this::takeTurn));
+                return run(systemTurns, cpuQuota::exempt, this::takeTurn);
             }
             boolean brief = task.cpuNanos().get() < BRIEF_TASK_NANOS;
             if (isYielding()) {
@@ -177,12 +189,19 @@ public final class QuotaTaskExecutor implements TaskExecutor {
             heldNanos = 0;
             // A turn that begins as brief may never end, so each charge is judged by itself.
             CpuAccount account = used -> cpuQuota.charge(used, task.cpuNanos().getAndAdd(used) < BRIEF_TASK_NANOS);
-            AtomicBoolean waitsLong = new AtomicBoolean();
-            return outcomeOf(clientTurns.run(
+            return run(
+                    clientTurns,
                     account::charge,
-                    () -> ScopedValue.where(CpuAccount.CURRENT, account)
-                            .where(LongWait.LISTENER, () -> waitsLong.set(true))
-                            .call(this::takeTurn),
+                    () -> ScopedValue.where(CpuAccount.CURRENT, account).call(this::takeTurn));
+        }
+
+        private ListenableFuture<Void> run(
+                TurnRunner runner, LongConsumer account, Supplier<ListenableFuture<Void>> turn) {
+            AtomicBoolean waitsLong = new AtomicBoolean();
+            return outcomeOf(runner.run(
+                    account,
+                    () -> ScopedValue.where(LongWait.LISTENER, () -> waitsLong.set(true))
+                            .call(() -> reads.during(turn)),
                     () -> !waitsLong.get()));
         }
 
