@@ -937,6 +937,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [Stemming a very long word could not be stopped](stemming-a-long-word-could-not-be-stopped.md) |  | fixed |
 | PROMISE | [Three kinds of job that `TRAIN` accepted then ran out of memory](accepted-jobs-ran-out-of-memory.md) | I4 | fixed |
 | PROMISE | [A job that shared a node could take memory that was booked for another](blocks-beyond-a-booking-exceed-the-nodes-memory.md) |  | fixed |
+| PROMISE | [Clients were charged for the scan of a job's source, and then refused](clients-paid-for-the-sources-scan.md) |  | fixed |
 | PROMISE | [Small appends were refused beside a job](appends-were-refused-beside-a-job.md) |  | fixed |
 | PROMISE | [A client whose statements keep filling a node's heap takes more than the clients' share from a job](collections-that-clients-cause-slow-a-job.md) |  | **open** |
 | PROMISE | [A query that had ended was stopped once more while it wound itself up, and the node logged an error](ended-query-was-stopped-while-it-wound-up.md) |  | fixed |

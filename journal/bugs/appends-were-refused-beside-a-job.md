@@ -4,7 +4,7 @@
 - **Class:** PROMISE
 - **State:** fixed
 - **Found by:** the first run of [`estate`](../estate.md) on 100 machines
-- **Reproduction:** `weft bench analysts --train --scale 0.02 --seconds 20 --rate 10 --width 512`
+- **Reproduction:** `weft bench analysts --train --scale 0.02 --seconds 20 --rate 10 --width 512`, but [only where its nodes get into debt](../long-stalls.md#appends-beside-training). On a Xeon with spare cores neither build refused one
 - **Test:** `AdmissionTest`, `TextLaneTest`
 
 **How it showed.** While the source was scanned, 246 of about 520 appends of 200 rows failed with "Too many small joins and scorings are waiting". The others waited for up to 35 s, and then ran in 0.4 s.

@@ -68,7 +68,7 @@ public final class TokenBucketQuota implements CpuQuota {
     }
 
     /** Notes the time of the system's own queries, so that it is not taken for a cost of the clients'. */
-    synchronized void exempt(long cpuNanos) {
+    public synchronized void exempt(long cpuNanos) {
         indirect.noteSystem(cpuNanos);
     }
 
@@ -89,7 +89,7 @@ public final class TokenBucketQuota implements CpuQuota {
     }
 
     synchronized void charge(long cpuNanos, boolean brief) {
-        indirect.noteClients(cpuNanos);
+        indirect.noteClients(cpuNanos, brief);
         refill();
         shared.add(-cpuNanos);
         (brief ? paced : reserved).add(-cpuNanos);
@@ -113,13 +113,14 @@ public final class TokenBucketQuota implements CpuQuota {
     private void refill() {
         long now = clock.getAsLong();
         double elapsed = training.getAsBoolean() ? now - refilledAt : Double.POSITIVE_INFINITY;
-        double cost = 0;
+        IndirectCost.Blame blame = IndirectCost.Blame.NONE;
         if (now - indirectAt >= INDIRECT_COST_EVERY_NANOS) {
-            cost = indirect.take();
+            blame = indirect.take(now - indirectAt);
             indirectAt = now;
         }
-        shared.add(elapsed * shared.rate - cost);
-        paced.add(elapsed * paced.rate - cost);
+        shared.add(elapsed * shared.rate - blame.nanos());
+        // The node holds long work back by itself, so that is no reason to start others' statements later.
+        paced.add(elapsed * paced.rate - blame.ofBriefWork());
         reserved.add(elapsed * reserved.rate);
         refilledAt = now;
     }

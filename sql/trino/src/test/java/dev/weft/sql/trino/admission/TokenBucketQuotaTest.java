@@ -68,6 +68,33 @@ final class TokenBucketQuotaTest {
         assertThat(shareOfLongWorkBeside(() -> cpuQuota.exempt(STEP_NANOS / 2))).isBetween(0.19, 0.21);
     }
 
+    /** Everything costs as much again as its own threads: the scan 80% of the core in all, and the clients 10%. */
+    @Test
+    void aScanOfTheSystemsPutsNoClientInDebt() {
+        for (int step = 0; step < STEPS; step++, now += STEP_NANOS) {
+            cpuNanos += STEP_NANOS * 9 / 10;
+            cpuQuota.exempt(STEP_NANOS * 4 / 10);
+            cpuQuota.charge(STEP_NANOS / 20, true);
+        }
+
+        assertThat(cpuQuota.recoveryNanos()).isZero();
+    }
+
+    /** The long work costs twice as much again, and the brief work is 6% of the core. */
+    @Test
+    void aLongQuerysIndirectCostSlowsOnlyItself() {
+        for (int step = 0; step < STEPS; step++, now += STEP_NANOS) {
+            if (takesTurn(false)) {
+                cpuNanos += 2 * STEP_NANOS;
+            }
+            cpuNanos += STEP_NANOS * 6 / 100;
+            cpuQuota.charge(STEP_NANOS * 6 / 100, true);
+        }
+
+        assertThat(cpuQuota.recoveryNanos()).isZero();
+        assertThat((double) cpuNanos / now).isLessThan(0.25);
+    }
+
     @Test
     void whateverElseKeepsTheNodeBusyClientsKeepAQuarterOfTheirShare() {
         assertThat(shareOfLongWorkBeside(() -> {})).isBetween(0.045, 0.06);

@@ -49,10 +49,12 @@ final class LocalTaskHost implements TaskHost {
 
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {
-        return heavy.get(() -> {
+        return heavy.get(task, () -> {
             Session session =
                     update.session().toSession(properties, update.extraCredentials(), update.exchangeEncryptionKey());
-            if (!QueryOrigin.isSystem(session)) {
+            if (QueryOrigin.isSystem(session)) {
+                heavy.exempt(task);
+            } else {
                 heavy.holdToQuota();
             }
             return tasks.get()
@@ -73,7 +75,7 @@ final class LocalTaskHost implements TaskHost {
     @Override
     public Report watch(TaskId task, Seen seen) {
         awaitChange(task, seen);
-        return heavy.get(() -> report(task, seen));
+        return heavy.get(task, () -> report(task, seen));
     }
 
     void awaitChange(TaskId task, Seen seen) {
@@ -96,11 +98,13 @@ final class LocalTaskHost implements TaskHost {
 
     @Override
     public void end(TaskId task, Ending ending) {
-        heavy.get(() -> ending.failure()
-                .map(failure -> tasks.get().failTask(task, failure.toException()))
-                .orElseGet(() -> ending.clean()
-                        ? tasks.get().cancelTask(task)
-                        : tasks.get().abortTask(task)));
+        heavy.get(
+                task,
+                () -> ending.failure()
+                        .map(failure -> tasks.get().failTask(task, failure.toException()))
+                        .orElseGet(() -> ending.clean()
+                                ? tasks.get().cancelTask(task)
+                                : tasks.get().abortTask(task)));
     }
 
     @Override
@@ -131,7 +135,7 @@ final class LocalTaskHost implements TaskHost {
 
     @Override
     public void release(TaskId task, int buffer) {
-        heavy.get(() -> tasks.get().destroyTaskResults(task, new OutputBufferId(buffer)));
+        heavy.get(task, () -> tasks.get().destroyTaskResults(task, new OutputBufferId(buffer)));
     }
 
     private static <T> Optional<T> awaitBriefly(Future<T> future) {

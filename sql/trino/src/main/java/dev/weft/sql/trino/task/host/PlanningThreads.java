@@ -1,6 +1,8 @@
 package dev.weft.sql.trino.task.host;
 
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.inject.Inject;
 import com.google.inject.Singleton;
 import dev.weft.cluster.ClusterNode;
@@ -8,6 +10,8 @@ import dev.weft.cluster.base.Deadline;
 import dev.weft.sql.preempt.TurnRunner;
 import dev.weft.sql.spi.statement.CpuAccount;
 import dev.weft.sql.trino.admission.TokenBucketQuota;
+import io.trino.execution.TaskId;
+import io.trino.spi.QueryId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,7 +20,7 @@ import java.util.function.Supplier;
 
 /**
  * Takes planning and parsing off the virtual threads, which are never preempted, and on which the node also answers
- * heartbeats. The time is charged to the queries' quota but as a rule not held back: the debt holds back the tasks themselves.
+ * heartbeats. The time is charged to the clients' quota, unless it is for the system's own task, but as a rule not held back: the debt holds back the tasks themselves.
  * Planning evaluates the rows of a {@code VALUES}, which can take for ever, so work that overruns gives up its place, and a
  * client's is then held to the quota.
  */
@@ -33,6 +37,8 @@ final class PlanningThreads {
     private final TokenBucketQuota quota;
     private final Semaphore places;
     private final CpuAccount account;
+    private final Cache<QueryId, Boolean> systemQueries =
+            CacheBuilder.newBuilder().maximumSize(1000).build();
 
     @Inject
     PlanningThreads(ClusterNode node, TokenBucketQuota quota) {
@@ -49,7 +55,29 @@ final class PlanningThreads {
         held.takeOverAfter(TokenBucketQuota.FREE_PLANNING, quota::charge);
     }
 
+    /** Says that a task, and all others of its query, are the system's own. */
+    void exempt(TaskId task) {
+        systemQueries.put(task.queryId(), true);
+    }
+
     <T> T get(Supplier<T> work) {
+        return get(account, work);
+    }
+
+    /** Work for a task, which may find out on the way that it is {@link #exempt}. */
+    <T> T get(TaskId task, Supplier<T> work) {
+        return get(
+                cpuNanos -> {
+                    if (systemQueries.getIfPresent(task.queryId()) == null) {
+                        account.charge(cpuNanos);
+                    } else {
+                        quota.exempt(cpuNanos);
+                    }
+                },
+                work);
+    }
+
+    private <T> T get(CpuAccount payer, Supplier<T> work) {
         if (!Thread.currentThread().isVirtual()) {
             return work.get();
         }
@@ -57,7 +85,7 @@ final class PlanningThreads {
         places.acquireUninterruptibly();
         try {
             Deadline deadline = Deadline.after(PLACE_TIME_MAX);
-            result = threads.run(account::charge, work, () -> !deadline.passed());
+            result = threads.run(payer::charge, work, () -> !deadline.passed());
         } finally {
             places.release();
         }

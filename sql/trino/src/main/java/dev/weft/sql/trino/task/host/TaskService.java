@@ -41,12 +41,12 @@ public final class TaskService {
             TaskId task = TaskId.valueOf(call.value().task());
             orphanedTaskReaper.note(task, call.value().gateway());
             patience.grant(task.queryId(), call.value().patience());
-            return reply(() -> host.update(task, taskCalls.decode(call.data(), TaskUpdateRequest.class)));
+            return reply(task, () -> host.update(task, taskCalls.decode(call.data(), TaskUpdateRequest.class)));
         });
         rpc.handleWithBytes(TaskCalls.WATCH, call -> {
             TaskId task = TaskId.valueOf(call.value().task());
             host.awaitChange(task, call.value().seen());
-            return reply(() -> host.report(task, call.value().seen()));
+            return reply(task, () -> host.report(task, call.value().seen()));
         });
         rpc.handleWithBytes(TaskCalls.END, call -> {
             host.end(TaskId.valueOf(call.value()), taskCalls.decode(call.data(), Ending.class));
@@ -68,7 +68,7 @@ public final class TaskService {
      * Computes and encodes an answer in one turn of a thread, because on a node that trains, each hand-over between
      * threads waits for the core.
      */
-    private RpcMessage<Void> reply(Supplier<?> answer) {
-        return new RpcMessage<>(null, heavy.get(() -> taskCalls.encode(answer.get())));
+    private RpcMessage<Void> reply(TaskId task, Supplier<?> answer) {
+        return new RpcMessage<>(null, heavy.get(task, () -> taskCalls.encode(answer.get())));
     }
 }
