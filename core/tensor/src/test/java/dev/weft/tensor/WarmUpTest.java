@@ -13,6 +13,7 @@ import dev.weft.tensor.calibration.KernelCalibration;
 import dev.weft.tensor.elementwise.Elementwise;
 import dev.weft.tensor.fold.Fingerprint;
 import dev.weft.tensor.fold.Folds;
+import dev.weft.tensor.product.OrthogonalTiles;
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
@@ -93,6 +94,10 @@ final class WarmUpTest {
                 checkTheRest(z, Samples.normal(rows, cols, 3));
             }
         }
+        KernelCalibration.warmUpIntegerTiles();
+        Matrix momentum = Samples.normal(128, 200, 5);
+        Matrix direction = Matrix.zeros(128, 200);
+        check("tiles of integers", () -> OrthogonalTiles.apply(momentum, 128, true, direction));
         System.out.println("done");
     }
 

@@ -24,7 +24,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Runs the kernels until the JIT has compiled them, and measures their speed. */
 public final class KernelCalibration {
@@ -40,7 +43,8 @@ public final class KernelCalibration {
     private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
     private static final double[] KEY = {1};
 
-    private static CompletableFuture<Void> warmUp;
+    /** By what they exercise. */
+    private static final Map<String, CompletableFuture<Void>> WARM_UPS = new ConcurrentHashMap<>();
 
     private KernelCalibration() {}
 
@@ -52,15 +56,23 @@ public final class KernelCalibration {
     /** @param limit counts only in the first call of a process */
     public static void warmUp(Duration limit) {
         Products.requireFma();
-        synchronized (KernelCalibration.class) {
-            if (warmUp == null) {
-                // Allocation is not counted for virtual threads.
-                warmUp = CompletableFuture.runAsync(
-                        () -> exerciseUntilCompiled(limit),
-                        Thread.ofPlatform().name("kernel-warm-up").daemon()::start);
-            }
-        }
-        warmUp.join();
+        once("the kernels", KernelCalibration::exercises, limit);
+    }
+
+    /** The same for Muon's tiles of integers, which take seconds more, and so wait for a job that has some. See journal/starts-and-ends.md. */
+    public static void warmUpIntegerTiles() {
+        warmUp();
+        once("the integer tiles", KernelCalibration::integerTiles, WARM_UP_LIMIT);
+    }
+
+    private static void once(String name, Supplier<List<Runnable>> exercises, Duration limit) {
+        // Allocation is not counted for virtual threads.
+        WARM_UPS.computeIfAbsent(
+                        name,
+                        _ -> CompletableFuture.runAsync(
+                                () -> exerciseUntilCompiled(name, exercises, limit),
+                                Thread.ofPlatform().name("kernel-warm-up").daemon()::start))
+                .join();
     }
 
     /**
@@ -97,10 +109,10 @@ public final class KernelCalibration {
         return nanos[runs / 2];
     }
 
-    private static void exerciseUntilCompiled(Duration limit) {
+    private static void exerciseUntilCompiled(String name, Supplier<List<Runnable>> exercises, Duration limit) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long start = System.nanoTime();
-        List<Runnable> waiting = exercises();
+        List<Runnable> waiting = new ArrayList<>(exercises.get());
         while (!waiting.isEmpty() && System.nanoTime() - start < limit.toNanos()) {
             waiting.removeIf(exercise -> {
                 long before = threads.getCurrentThreadAllocatedBytes();
@@ -110,9 +122,7 @@ public final class KernelCalibration {
         }
         long millis = Duration.ofNanos(System.nanoTime() - start).toMillis();
         System.getLogger(KernelCalibration.class.getName())
-                .log(
-                        Level.INFO,
-                        "Warmed up the kernels for %d ms; %d are still slow".formatted(millis, waiting.size()));
+                .log(Level.INFO, "Warmed up %s for %d ms; %d are still slow".formatted(name, millis, waiting.size()));
     }
 
     /**
@@ -170,6 +180,13 @@ public final class KernelCalibration {
         exercises.add(() -> Folds.allFinite(x));
         exercises.addAll(IntegerExercises.all());
         return exercises;
+    }
+
+    private static List<Runnable> integerTiles() {
+        int side = OrthogonalTiles.SIDE_MAX;
+        Matrix tile = apply(NORMAL, side, side);
+        Matrix out = Matrix.zeros(side, side);
+        return List.of(() -> OrthogonalTiles.apply(tile, side, true, out));
     }
 
     private static Runnable messages(int cols) {

@@ -10,12 +10,14 @@ import dev.weft.executor.BlockExecutor;
 import dev.weft.executor.NodeMemory;
 import dev.weft.executor.RunSpec;
 import dev.weft.executor.run.NodeExecutor;
+import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.planner.Planner;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.store.Store;
+import dev.weft.tensor.calibration.KernelCalibration;
 import dev.weft.training.input.Feeds;
 import dev.weft.training.job.protocol.AttemptAssignment;
 import dev.weft.training.job.protocol.Capacity;
@@ -89,8 +91,14 @@ public final class Agents implements AutoCloseable {
         this.coreSpeedProbe = new CoreSpeedProbe(threads, byJob::isEmpty);
         cluster.rpc().handle(JobCalls.START, packed -> {
             AttemptAssignment assignment = packed.unpack();
-            return starts.ask(
-                    assignment.run(), () -> start(assignment, assignment.model().program()));
+            return starts.ask(assignment.run(), () -> {
+                Program program = assignment.model().program();
+                if (hasIntegerTiles(program)) {
+                    // The layers of a pipeline would otherwise meet these kernels, and compile them, one after another.
+                    Thread.startVirtualThread(KernelCalibration::warmUpIntegerTiles);
+                }
+                return start(assignment, program);
+            });
         });
         cluster.rpc().handle(JobCalls.PREPARE, packed -> {
             AttemptAssignment assignment = packed.unpack();
@@ -150,13 +158,21 @@ public final class Agents implements AutoCloseable {
                 ImmutableMap.copyOf(Maps.transformValues(accountByJob, NodeMemory.Account::claimedBytes)));
     }
 
-    /** Binds the program, and plans an iteration so that the planner's code is loaded. */
+    private static boolean hasIntegerTiles(Program program) {
+        return program.step(program.steadyFrom()).operators().stream()
+                .anyMatch(operator -> operator instanceof Operator.Orthogonalize tiles && tiles.integers());
+    }
+
+    /** Binds the program, plans an iteration so that the planner's code is loaded, and compiles the kernels that are still slow. */
     private static boolean rehearse(AttemptAssignment assignment) {
         Program program = assignment.model().program();
         PlanningWatchdog.inRun(() -> {
             Frame iteration = Planner.steadyIteration(program);
             return new FrameScheduler(assignment.layout(), iteration, node -> node == 0).next(iteration);
         });
+        if (hasIntegerTiles(program)) {
+            KernelCalibration.warmUpIntegerTiles();
+        }
         return true;
     }
 

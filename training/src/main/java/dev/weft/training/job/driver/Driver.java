@@ -329,13 +329,15 @@ final class Driver implements AutoCloseable {
         try {
             layoutController
                     .reconsider(current.attemptLayout(), reconsider.trusted(), secondsLeft(), now())
-                    .ifPresent(advice -> {
-                        if (advice instanceof LayoutController.Enlarge(var enlarged)) {
-                            current.grantSender().prepareNewcomers(enlarged);
-                            current.attemptLayout().admit(enlarged);
-                        }
-                        reassignIfAdvised(current.run(), advice);
-                    });
+                    .ifPresentOrElse(
+                            advice -> {
+                                if (advice instanceof LayoutController.Enlarge(var enlarged)) {
+                                    current.grantSender().prepareNewcomers(enlarged);
+                                    current.attemptLayout().admit(enlarged);
+                                }
+                                reassignIfAdvised(current.run(), advice);
+                            },
+                            () -> current.grantSender().prepareSpares(reconsider.trusted()));
         } catch (ClusterException | ModelException e) {
             LOG.info("Job %d keeps its nodes for now: %s", job.id(), e.getMessage());
         }

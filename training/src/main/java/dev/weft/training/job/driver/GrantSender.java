@@ -1,5 +1,7 @@
 package dev.weft.training.job.driver;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Endpoint;
@@ -13,6 +15,7 @@ import dev.weft.executor.RunSpec;
 import dev.weft.planner.layout.Layout;
 import dev.weft.training.job.control.Diagnosis;
 import dev.weft.training.job.control.DriverEvent;
+import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.layout.AttemptLayout;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.protocol.AttemptAssignment;
@@ -25,11 +28,13 @@ import dev.weft.training.job.protocol.LeasedGrant.Change;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -117,6 +122,17 @@ final class GrantSender implements AutoCloseable {
             do {
                 answer = cluster.rpc().call(seat.node(), JobCalls.PREPARE, request, CALL_TIMEOUT);
             } while (answer == StartAnswer.STARTING);
+        }
+    }
+
+    /** Has the nodes that are left over get ready to take a lost one's place, without blocking. Where most are left over, none is disturbed. */
+    void prepareSpares(List<NodeProcessId> trusted) {
+        Set<String> spares = trusted.stream().map(NodeProcessId::id).collect(toCollection(HashSet::new));
+        routes.forEach(route -> spares.remove(route.node.id()));
+        if (spares.size() <= routes.size()) {
+            cluster.membership().alive().stream()
+                    .filter(member -> spares.contains(member.id()))
+                    .forEach(spare -> tell(spare, JobCalls.PREPARE, packed));
         }
     }
 
@@ -299,14 +315,17 @@ final class GrantSender implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         threads.forEach(Thread::interrupt);
-        for (Route route : routes) {
-            Thread.startVirtualThread(() -> {
-                try {
-                    cluster.rpc().call(route.node, JobCalls.CLOSE, assignment.run(), CALL_TIMEOUT);
-                } catch (RpcException _) {
-                    // The node learns of it from the answer to its next report, or from the lack of one.
-                }
-            });
-        }
+        // A node that misses this learns of it from the answer to its next report, or from the lack of one.
+        routes.forEach(route -> tell(route.node, JobCalls.CLOSE, assignment.run()));
+    }
+
+    private <Q> void tell(Peer node, Endpoint<Q, ?> endpoint, Q request) {
+        Thread.startVirtualThread(() -> {
+            try {
+                cluster.rpc().call(node, endpoint, request, CALL_TIMEOUT);
+            } catch (RpcException _) {
+                // Nothing depends on it.
+            }
+        });
     }
 }
