@@ -46,6 +46,10 @@ final class CopyFormat {
         }
         long end = position + into.remaining();
         long wholeChunksEnd = end == file.size() ? end : end - end % CHUNK_BYTES;
+        long start = position - position % CHUNK_BYTES;
+        if (end - start > CHUNK_BYTES) {
+            copy.expect(start, Math.ceilDiv(end - start, CHUNK_BYTES) * CHUNK_BYTES);
+        }
         while (position < end) {
             int skip = (int) (position % CHUNK_BYTES);
             int length;

@@ -36,13 +36,15 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public Output create(String name) throws IOException {
-        return new WriteBehind(new OpenFile(FileChannel.open(directory.resolve(name), CREATE_NEW, WRITE)), pace);
+        Path path = directory.resolve(name);
+        return new WriteBehind(new OpenFile(path, FileChannel.open(path, CREATE_NEW, WRITE)), pace);
     }
 
     @Override
     public Input open(String name) throws IOException {
         try {
-            return new OpenFile(FileChannel.open(directory.resolve(name), READ));
+            Path path = directory.resolve(name);
+            return new OpenFile(path, FileChannel.open(path, READ));
         } catch (NoSuchFileException e) {
             // A folder that is away, as while its volume is mounted again, says nothing about the files in it.
             throw Files.isDirectory(directory) ? e : new IOException("the folder " + directory + " is missing", e);
@@ -108,7 +110,7 @@ public final class DirectoryDisk implements Disk {
         }
     }
 
-    private record OpenFile(FileChannel channel) implements Input, Output {
+    private record OpenFile(Path path, FileChannel channel) implements Input, Output {
         @Override
         public void write(ByteBuffer bytes) throws IOException {
             while (bytes.hasRemaining()) {
@@ -124,6 +126,11 @@ public final class DirectoryDisk implements Disk {
         @Override
         public long size() throws IOException {
             return channel.size();
+        }
+
+        @Override
+        public void expect(long position, long length) {
+            ExactReadAhead.fetch(path, position, length);
         }
 
         @Override

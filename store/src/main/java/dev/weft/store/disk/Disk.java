@@ -54,6 +54,9 @@ public interface Disk {
     interface Input extends Closeable {
         long size() throws IOException;
 
+        /** Says that these bytes are about to be read, and perhaps none behind them. */
+        default void expect(long position, long length) {}
+
         /** Fills the buffer or fails. */
         void read(long position, ByteBuffer into) throws IOException;
     }

@@ -1,0 +1,58 @@
+package dev.weft.store.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * Asks Linux for just the part of a file that is about to be read. Left to guess, it takes a column's chunk for the start of a stream,
+ * and fetches megabytes of the columns behind it. See journal/estate.md.
+ */
+final class ExactReadAhead {
+    private static final int READ_ONLY = 0;
+    private static final int CLOSE_ON_EXEC = 0x80000;
+    private static final int WILL_NEED = 3;
+    private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+    private ExactReadAhead() {}
+
+    /** It is only a hint, so a file that is gone is left for the read to find. */
+    static void fetch(Path file, long position, long length) {
+        if (!IS_LINUX) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = (int) Linux.OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY | CLOSE_ON_EXEC);
+            if (descriptor >= 0) {
+                try {
+                    var _ = (int) Linux.ADVISE.invokeExact(descriptor, position, length, WILL_NEED);
+                } finally {
+                    var _ = (int) Linux.CLOSE.invokeExact(descriptor);
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static final class Linux {
+        static final MethodHandle OPEN = function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+        static final MethodHandle ADVISE =
+                function("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle CLOSE = function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+        @SuppressWarnings("restricted") // Java has no call that advises on a file.
+        private static MethodHandle function(String name, FunctionDescriptor descriptor) {
+            Linker linker = Linker.nativeLinker();
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+        }
+    }
+}
