@@ -1,10 +1,10 @@
 package dev.weft.cluster;
 
-import java.util.function.LongSupplier;
 import dev.weft.cluster.base.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /**
  * How long a modest disk would still need for what this process has lately read and written. A sync may wait for seconds

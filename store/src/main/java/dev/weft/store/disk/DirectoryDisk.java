@@ -25,6 +25,7 @@ public final class DirectoryDisk implements Disk {
     private final Path directory;
     private final FileStore volume;
     private final long device;
+    private final ExactReadAhead readAhead = new ExactReadAhead();
     private final WriteBehind.Pace pace = new WriteBehind.Pace();
 
     public DirectoryDisk(Path directory) throws IOException {
@@ -37,14 +38,14 @@ public final class DirectoryDisk implements Disk {
     @Override
     public Output create(String name) throws IOException {
         Path path = directory.resolve(name);
-        return new WriteBehind(new OpenFile(path, FileChannel.open(path, CREATE_NEW, WRITE)), pace);
+        return new WriteBehind(new OpenFile(path, readAhead, FileChannel.open(path, CREATE_NEW, WRITE)), pace);
     }
 
     @Override
     public Input open(String name) throws IOException {
         try {
             Path path = directory.resolve(name);
-            return new OpenFile(path, FileChannel.open(path, READ));
+            return new OpenFile(path, readAhead, FileChannel.open(path, READ));
         } catch (NoSuchFileException e) {
             // A folder that is away, as while its volume is mounted again, says nothing about the files in it.
             throw Files.isDirectory(directory) ? e : new IOException("the folder " + directory + " is missing", e);
@@ -110,7 +111,7 @@ public final class DirectoryDisk implements Disk {
         }
     }
 
-    private record OpenFile(Path path, FileChannel channel) implements Input, Output {
+    private record OpenFile(Path path, ExactReadAhead readAhead, FileChannel channel) implements Input, Output {
         @Override
         public void write(ByteBuffer bytes) throws IOException {
             while (bytes.hasRemaining()) {
@@ -130,17 +131,19 @@ public final class DirectoryDisk implements Disk {
 
         @Override
         public void expect(long position, long length) {
-            ExactReadAhead.fetch(path, position, length);
+            readAhead.fetch(path, position, length);
         }
 
         @Override
         public void read(long position, ByteBuffer into) throws IOException {
             long start = position - into.position();
+            long began = System.nanoTime();
             while (into.hasRemaining()) {
                 if (channel.read(into, start + into.position()) < 0) {
                     throw new EOFException("the file ends early");
                 }
             }
+            readAhead.noteRead(System.nanoTime() - began);
         }
 
         @Override

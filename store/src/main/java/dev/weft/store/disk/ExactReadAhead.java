@@ -4,15 +4,18 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.weft.cluster.base.Deadline;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * Asks Linux for just the part of a file that is about to be read. Left to guess, it takes a column's chunk for the start of a stream,
- * and fetches megabytes of the columns behind it. See journal/estate.md.
+ * and fetches megabytes of the columns behind it. Its guess is cheaper for the processor, so this is done only while
+ * the disk keeps readers waiting. See journal/estate.md.
  */
 final class ExactReadAhead {
     private static final int READ_ONLY = 0;
@@ -20,15 +23,25 @@ final class ExactReadAhead {
     private static final int WILL_NEED = 3;
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
-    private ExactReadAhead() {}
+    private static final long SLOW_READ_NANOS = Duration.ofMillis(20).toNanos();
+    private static final Duration MEMORY = Duration.ofMinutes(1);
+
+    private volatile Deadline slowUntil = Deadline.after(Duration.ZERO);
+
+    void noteRead(long nanos) {
+        if (nanos > SLOW_READ_NANOS) {
+            slowUntil = Deadline.after(MEMORY);
+        }
+    }
 
     /** It is only a hint, so a file that is gone is left for the read to find. */
-    static void fetch(Path file, long position, long length) {
-        if (!IS_LINUX) {
+    void fetch(Path file, long position, long length) {
+        if (!IS_LINUX || slowUntil.passed()) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) Linux.OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY | CLOSE_ON_EXEC);
+            int descriptor =
+                    (int) Linux.OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY | CLOSE_ON_EXEC);
             if (descriptor >= 0) {
                 try {
                     var _ = (int) Linux.ADVISE.invokeExact(descriptor, position, length, WILL_NEED);
