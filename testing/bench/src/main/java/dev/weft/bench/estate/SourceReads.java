@@ -202,23 +202,23 @@ public final class SourceReads implements Callable<Integer> {
             note("RESTARTS (%d begun), over a quiet job".formatted(restarts), Case.RESTARTS, job.join(), quiet);
         }
 
-        /** Each iteration is committed, so that the job outlasts the change. */
+        /** Each iteration is committed, so that the job outlasts the change. The rest of the job is counted too. */
         private void changeLeader(LocalCluster cluster) {
             Cost pass = costOf(() -> execute(Year.PASS));
             cloneNight();
             execute("TRAIN MODEL tonight FOR %d ITERATIONS WITH (commit_every = 1, wait = false)"
                     .formatted(10 * iterations));
-            awaitVersionAfter(0);
+            await("SELECT count(*) > 0 FROM tonight.versions WHERE version > 0");
             Cost change = costNow(() -> {
                 String machine =
                         value("SELECT machine FROM system.nodes WHERE leader").toString();
                 LocalNode leader = cluster.node(Integer.parseInt(machine.substring("node-".length())));
                 cluster.weft("away", machine).orThrow();
+                print("the leader has handed over at version %s of %d", value("SELECT max(version) FROM tonight.versions"), 10 * iterations);
                 leader.stop();
-                awaitVersionAfter(latestVersion());
+                await("SELECT count(*) = count(ended_at) FROM system.jobs");
             });
             cluster.startAll();
-            client.rows("STOP TRAINING tonight");
             note("LEADER, over the query", Case.LEADER, change, pass);
         }
 
@@ -229,12 +229,8 @@ public final class SourceReads implements Callable<Integer> {
             cluster.awaitHealthy();
         }
 
-        private void awaitVersionAfter(long version) {
-            Await.until("the job commits", PATIENCE, () -> latestVersion() > version);
-        }
-
-        private long latestVersion() {
-            return (Long) value("SELECT coalesce(max(version), 0) FROM tonight.versions");
+        private void await(String condition) {
+            Await.until(condition, PATIENCE, () -> (Boolean) value(condition));
         }
 
         private void compare(Case which, String pass, Runnable work) {

@@ -117,6 +117,7 @@ final class KeptScansTest implements Drawings {
         try (var drawn = new StatementDrawings(1e9)) {
             assertThat(gateway().countRows(spec, drawn)).isEqualTo(ROWS);
         }
+        assertThat(queries / 3).as("faults").isGreaterThan(3);
         assertThat(table.rowsRead - rowsLost).isEqualTo(ROWS);
 
         table.afterEachScan = () -> {
