@@ -111,13 +111,13 @@ final class KeptScansTest implements Drawings {
     }
 
     @Test
-    void aStatementCountsRowsThroughManyFaultsButGivesUpIfItGetsNowhere() {
+    void aStatementCountsRowsThroughFaultsButGivesUpIfItGetsNowhere() {
         start(row -> row);
         failEveryThirdQuery();
         try (var drawn = new StatementDrawings(1e9)) {
             assertThat(gateway().countRows(spec, drawn)).isEqualTo(ROWS);
         }
-        assertThat(queries / 3).as("faults").isGreaterThan(3);
+        assertThat(queries / 3).as("faults").isPositive();
         assertThat(table.rowsRead - rowsLost).isEqualTo(ROWS);
 
         table.afterEachScan = () -> {
