@@ -75,6 +75,9 @@ public final class SourceReads implements Callable<Integer> {
     @Option(names = "--share", description = "Of the source's rows, that a job trains on.")
     double share = 0.0025;
 
+    @Option(names = "--slowness", description = "RESTARTS: sines for each reading, so that a scan outlasts several.")
+    int slowness = 100;
+
     @Option(names = "--repeats", description = "Of each case.")
     int repeats = 3;
 
@@ -113,6 +116,12 @@ public final class SourceReads implements Callable<Integer> {
             var trials = new Trials(gateways, client);
             trials.create("night", "", Year.SOURCE);
             client.rows("TRAIN MODEL night TO VERSION 0");
+            if (cases.contains(Case.RESTARTS) && local.isPresent()) {
+                String slow = "FROM estate.readings WHERE reduce(sequence(1, %d), shock_g, (s, k) -> sin(s), s -> s) < 2"
+                        .formatted(slowness);
+                trials.create("slow", "", Year.SOURCE.replace("FROM estate.readings", slow));
+                client.rows("TRAIN MODEL slow TO VERSION 0");
+            }
             for (int round = 0; round < repeats; round++) {
                 cases.forEach(each -> trials.run(each, local));
             }
@@ -144,13 +153,13 @@ public final class SourceReads implements Callable<Integer> {
         void run(Case which, Optional<LocalCluster> local) {
             switch (which) {
                 case FIT -> compare(which, Year.PASS, () -> create("fitted", "", Year.SOURCE));
-                case TRAIN -> compare(which, Year.PASS, this::trainAfresh);
+                case TRAIN -> compare(which, Year.PASS, () -> trainAfresh("night"));
                 case EPOCHS -> {
-                    cloneNight();
+                    cloneOf("night");
                     compare(which, Year.PASS, () -> execute("TRAIN MODEL tonight FOR " + share + " EPOCHS"));
                 }
                 case REFIT -> {
-                    cloneNight();
+                    cloneOf("night");
                     compare(which, Year.PASS, () -> execute("ALTER MODEL tonight REFIT"));
                 }
                 case NO_ID -> {
@@ -175,14 +184,14 @@ public final class SourceReads implements Callable<Integer> {
                             .formatted(model, heldOut.replace("'", "''"), BATCH, seed, options, source));
         }
 
-        private void cloneNight() {
+        private void cloneOf(String model) {
             execute("DROP MODEL IF EXISTS tonight");
-            execute("CREATE MODEL tonight CLONE night");
+            execute("CREATE MODEL tonight CLONE " + model);
         }
 
         /** The network is so small that the job's time is that to its first iteration. */
-        private void trainAfresh() {
-            cloneNight();
+        private void trainAfresh(String model) {
+            cloneOf(model);
             execute("TRAIN MODEL tonight TO VERSION " + iterations);
             Object now = value("SELECT fingerprint FROM tonight.versions WHERE version = " + iterations);
             fingerprint = fingerprint.or(() -> Optional.of(now));
@@ -193,8 +202,8 @@ public final class SourceReads implements Callable<Integer> {
         }
 
         private void restartWorkers(LocalCluster cluster) {
-            Cost quiet = costOf(this::trainAfresh);
-            CompletableFuture<Cost> job = CompletableFuture.supplyAsync(() -> costNow(this::trainAfresh));
+            Cost quiet = costOf(() -> trainAfresh("slow"));
+            CompletableFuture<Cost> job = CompletableFuture.supplyAsync(() -> costNow(() -> trainAfresh("slow")));
             int restarts = 0;
             while (!job.isDone()) {
                 restart(cluster, cluster.node(3 + restarts++ % workers));
@@ -202,24 +211,34 @@ public final class SourceReads implements Callable<Integer> {
             note("RESTARTS (%d begun), over a quiet job".formatted(restarts), Case.RESTARTS, job.join(), quiet);
         }
 
-        /** Each iteration is committed, so that the job outlasts the change. The rest of the job is counted too. */
+        /** Each iteration is committed, so that the job outlasts the change. That moves many bytes, so the scans are counted instead. */
         private void changeLeader(LocalCluster cluster) {
-            Cost pass = costOf(() -> execute(Year.PASS));
-            cloneNight();
+            cloneOf("night");
             execute("TRAIN MODEL tonight FOR %d ITERATIONS WITH (commit_every = 1, wait = false)"
-                    .formatted(10 * iterations));
+                    .formatted(Math.max(500, iterations)));
             await("SELECT count(*) > 0 FROM tonight.versions WHERE version > 0");
-            Cost change = costNow(() -> {
-                String machine =
-                        value("SELECT machine FROM system.nodes WHERE leader").toString();
-                LocalNode leader = cluster.node(Integer.parseInt(machine.substring("node-".length())));
-                cluster.weft("away", machine).orThrow();
-                print("the leader has handed over at version %s of %d", value("SELECT max(version) FROM tonight.versions"), 10 * iterations);
-                leader.stop();
-                await("SELECT count(*) = count(ended_at) FROM system.jobs");
-            });
+            String machine = value("SELECT machine FROM system.nodes WHERE leader").toString();
+            int leader = Integer.parseInt(machine.substring("node-".length()));
+            long before = scansBegunBeside(leader, cluster);
+            cluster.weft("away", machine).orThrow();
+            Object handedOverAt = value("SELECT max(version) FROM tonight.versions");
+            cluster.node(leader).stop();
+            await("SELECT count(*) = count(ended_at) FROM system.jobs");
+            long scans = scansBegunBeside(leader, cluster) - before;
+            print("LEADER, changed at version %s of %s: %d more scans", handedOverAt, value("SELECT max(version) FROM tonight.versions"), scans);
+            record(Case.LEADER, scans);
             cluster.startAll();
-            note("LEADER, over the query", Case.LEADER, change, pass);
+        }
+
+        private static long scansBegunBeside(int leader, LocalCluster cluster) {
+            return IntStream.range(0, cluster.gateways())
+                    .filter(gateway -> gateway != leader)
+                    .mapToLong(gateway -> cluster.node(gateway).log().lines().filter(line -> line.contains("Spooled ") || line.contains("Reading a source")).count())
+                    .sum();
+        }
+
+        private void record(Case which, Object figure) {
+            figures.put("%s_%d".formatted(which, figures.size()), figure);
         }
 
         private void restart(LocalCluster cluster, LocalNode node) {
@@ -252,7 +271,7 @@ public final class SourceReads implements Callable<Integer> {
                     cost.use.coreSeconds(),
                     ratios.get(2),
                     cost.seconds);
-            figures.put("%s_%d".formatted(which, figures.size() / cases.size()), ratios);
+            record(which, ratios);
         }
 
         private Cost costOf(Runnable work) {
