@@ -194,27 +194,6 @@ final class StagedSourcesTest {
         }
     }
 
-    @Test
-    void whenANodeIsKilledAFitKeepsItsStagesToo() {
-        String slow = NATURAL.replace(
-                "FROM readings",
-                "FROM readings WHERE reduce(sequence(1, 300), t * 1e0, (s, k) -> sin(s + t), s -> s) < 2");
-        try (Sql sql = staged.connect();
-                Sql other = whole.connect()) {
-            int before = staged.node(0).log().length();
-            var report = CompletableFuture.supplyAsync(() -> create(sql, slow));
-            Await.until(
-                    "the shipments are kept",
-                    () -> staged.node(0).log().indexOf("of main.shipments aside", before) >= 0);
-            staged.node(1).kill();
-            staged.node(1).start();
-
-            assertThat(create(other, slow)).isEqualTo(report.join());
-            assertThat(staged.node(0).log().substring(before)).containsOnlyOnce("Reading a source in");
-            staged.awaitHealthy();
-        }
-    }
-
     /** It comes last, and leaves a node down. */
     @Test
     void whenANodeIsKilledOnlyTheMissingPiecesAreReadAgain() {

@@ -129,6 +129,20 @@ final class KeptScansTest implements Drawings {
     }
 
     @Test
+    void aFitToASampleReadsEachShareOfItsStageOnce() {
+        start(row -> row);
+        table.width = 2;
+        table.stageShares = 32;
+        Encoding quiet = cluster.fit(Optional.of("x"), BATCH).encoding();
+        failEveryThirdQuery();
+
+        assertThat(cluster.fit(Optional.of("x"), BATCH).encoding()).isEqualTo(quiet);
+        assertThat(quiet.isDrawnById()).isTrue();
+        assertThat(queries / 3).as("faults").isPositive();
+        assertThat(table.rowsRead - rowsLost).isEqualTo(ROWS + 32);
+    }
+
+    @Test
     void copiesInDifferentPiecesAreDealtAsInOneScan() {
         start(row -> row % 2 == 0 ? 0 : row % 300_001);
         int[] quiet = cluster.read(spec, 300, 1, 1);

@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import dev.weft.training.input.scan.SourceStages;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Holdout;
@@ -44,6 +45,9 @@ final class NumberTable implements SourceEngine {
 
     IntUnaryOperator hashOfValue = IntUnaryOperator.identity();
 
+    /** If there are any, it passes for a large join, with a stage that reads a row for each and sets none aside. */
+    int stageShares;
+
     Runnable afterEachScan = () -> {};
     private final IntUnaryOperator values;
 
@@ -61,6 +65,11 @@ final class NumberTable implements SourceEngine {
     @Override
     public SourceCut cut(FrozenQuery source, SourceScan.Task task, int partsWanted) {
         scans++;
+        if (stageShares > 0) {
+            var stage = new SourceStages.Stage(
+                    0, List.of(), stageShares, Optional.empty(), Optional.empty(), List.of(), Optional.empty());
+            return SourceCut.after(new SourceStages("", List.of(stage), 1, List.of()), "");
+        }
         return new SourceCut(List.of(""), List.of(), partsWanted);
     }
 
@@ -91,6 +100,19 @@ final class NumberTable implements SourceEngine {
         }
         afterEachScan.run();
         return counts;
+    }
+
+    @Override
+    public long rowsBeforeJoins(FrozenQuery source, SourceScan.Task task) {
+        return stageShares > 0 ? rows : 0;
+    }
+
+    @Override
+    public Map<String, Long> stage(
+            FrozenQuery source, SourceScan scan, SourceStages plan, SourceStages.Stage stage, int from, int to) {
+        rowsRead += to - from;
+        afterEachScan.run();
+        return Map.of();
     }
 
     @Override
