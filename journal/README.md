@@ -22,6 +22,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Large joins in slices](source-slices.md) | How a source is read when its joins are far larger than memory |
 | [Drawing before the join](drawing-before-the-join.md) | How a night joins only the rows that it needs, and how other joins are partitioned |
 | [Keeping what was drawn](kept-samples.md) | How a scan outlasts its nodes and its leader |
+| [What a source costs](what-a-source-costs.md) | The bytes and the time of each way to read a source, and what is still missed |
 | [One pass](one-pass.md) | How one scan gives the batches, the held-out rows and the counts, though rows repeat |
 | [Drawing by class](drawing-by-class.md) | How a rare label gets half of each batch, and why only for two passes |
 | [Series and free text](series-and-text.md) | How readings in their order, and words, become inputs |

@@ -76,7 +76,7 @@ public final class SourceReads implements Callable<Integer> {
     double share = 0.0025;
 
     @Option(names = "--slowness", description = "RESTARTS: sines for each reading, so that a scan outlasts several.")
-    int slowness = 100;
+    int slowness = 600;
 
     @Option(names = "--repeats", description = "Of each case.")
     int repeats = 3;
