@@ -26,7 +26,7 @@ run just before. Bytes are all that the workers read, also from sockets and temp
 
 A job reads 220 to 240 MB more than the query at both sizes. That is its 33 MB of stages, moved about six times, and its spool. So the small join's miss is a fixed cost, of the pilots and the held-out rows, and no second read.
 
-In four changes of leader after the scan, no gateway began another.
+After a change of leader, the logs showed no further scan, in the two runs in which we counted them.
 
 RESTARTS
 
