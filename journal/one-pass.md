@@ -55,5 +55,5 @@ What is left above 1 is the spool, and about 20 bytes for each row: its hash is 
 ## What is left
 
 - The hash still has 64 bits. With 10¹¹ rows and no `id`, chance pairs will cause a second scan on about half of the nights. More bits would add 40% to the hashes of every source, and would not help the vectors whose own hashes are equal.
-- `FOR n EPOCHS` still counts the rows by a scan of its own, before the job exists.
+- `FOR n EPOCHS` counted the rows by a scan of its own, [until later](what-a-source-costs.md#epochs).
 - With `holdout_rows = 0`, a source that has copies on both sides is scored twice in each check.

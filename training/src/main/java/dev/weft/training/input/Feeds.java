@@ -15,6 +15,7 @@ import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The way in which a node turns models' queries into batches. A {@link FeedException} is the user's to mend; any other
@@ -61,6 +62,15 @@ public interface Feeds {
 
     /** Scans the source for the number of rows that one pass of training reads. It runs on a gateway. */
     long countRows(FeedSpec spec, StatementDrawings drawn);
+
+    /**
+     * Does the same by the pass that a job would make first, and leaves its spool and its held-out rows in the drawings.
+     *
+     * @param iterations how many the job will have, for a number of rows
+     */
+    default long countAndDraw(FeedSpec spec, long first, LongUnaryOperator iterations, StatementDrawings drawn) {
+        return countRows(spec, drawn);
+    }
 
     /**
      * Predicts, without a scan, the input of runs that read so many examples. It runs on a gateway.

@@ -27,6 +27,7 @@ import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.NodeTrace;
 import dev.weft.training.job.records.Job;
+import dev.weft.training.job.records.JobDrawings;
 import dev.weft.training.job.records.Jobs;
 import dev.weft.training.job.records.Search;
 import dev.weft.training.job.records.TrainRequest;
@@ -50,6 +51,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -126,20 +128,16 @@ public final class TrainingService implements AutoCloseable {
 
     /** @param rider adds to the transaction that records the job */
     public Receipt submit(ModelRef wanted, TrainRequest asked, UnaryOperator<Transaction.Builder> rider) {
-        return submit(wanted, asked, UnaryOperator.identity(), rider);
+        return submit(wanted, asked, Optional.empty(), rider);
     }
 
     /** Starts a job that searches among the trials. The request's extent is what the best of them gets, or the time for all. */
     public Receipt search(Model model, TrainRequest asked, List<Trial> trials) {
-        return submit(
-                ModelRef.to(model),
-                asked,
-                job -> job.searching(Search.of(trials), job.recipe().orElseThrow()),
-                UnaryOperator.identity());
+        return submit(ModelRef.to(model), asked, Optional.of(Search.of(trials)), UnaryOperator.identity());
     }
 
     private Receipt submit(
-            ModelRef wanted, TrainRequest asked, UnaryOperator<Job> kind, UnaryOperator<Transaction.Builder> rider) {
+            ModelRef wanted, TrainRequest asked, Optional<Search> search, UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = wanted.get(pin.snapshot());
             Optional<Receipt> earlier = alreadyOrdered(pin.snapshot(), model, asked);
@@ -149,17 +147,17 @@ public final class TrainingService implements AutoCloseable {
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
             clusterPlanner.checkTrainable(model, asked.nodes());
             FrozenQuery source = sourceFor(asked, model, pin.snapshot());
-            TrainRequest trainRequest = inIterations(asked, model, source);
             if (source.attached().isEmpty()) {
-                return record(model, trainRequest, source, kind, change -> rider.apply(pin.guard(change)));
+                return record(model, asked, source, pin.snapshot(), search, change -> rider.apply(pin.guard(change)));
             }
             try (OpenLease open = store.openLease("pinning the source of model " + model.name())) {
                 FrozenQuery lasting = feeds.lasting(source, model.definition().source(), open.lease());
                 return record(
                         model,
-                        trainRequest,
+                        asked,
                         lasting,
-                        kind,
+                        pin.snapshot(),
+                        search,
                         change -> rider.apply(open.lease().guardAndEnd(pin.guard(change))));
             }
         }
@@ -167,23 +165,33 @@ public final class TrainingService implements AutoCloseable {
 
     private Receipt record(
             Model model,
-            TrainRequest trainRequest,
+            TrainRequest asked,
             FrozenQuery source,
-            UnaryOperator<Job> kind,
+            Snapshot pinned,
+            Optional<Search> search,
             UnaryOperator<Transaction.Builder> rider) {
-        Snapshot decidedAt = cluster.catalog()
-                .update(snapshot ->
-                        alreadyOrdered(snapshot, model, trainRequest).isPresent()
-                                ? Transaction.on(snapshot).build()
-                                : rider.apply(Provenance.add(
-                                                Jobs.submit(
-                                                        snapshot,
-                                                        kind.apply(Jobs.draft(snapshot, model, trainRequest, source))),
-                                                model,
-                                                source.readings()))
-                                        .build());
-        return alreadyOrdered(decidedAt, model, trainRequest)
-                .orElseGet(() -> new Accepted(kind.apply(Jobs.draft(decidedAt, model, trainRequest, source))));
+        try (var drawn = new StatementDrawings(model.inputs().scanCoreSeconds())) {
+            TrainRequest trainRequest = inIterations(
+                    asked,
+                    TrainingRecipe.goingOnFrom(Versions.latest(pinned, model), model, source),
+                    search.isPresent(),
+                    drawn);
+            Function<Snapshot, Job> draft = snapshot -> {
+                Job job = Jobs.draft(snapshot, model, trainRequest, source);
+                return search.map(state -> job.searching(state, job.recipe().orElseThrow()))
+                        .orElse(job);
+            };
+            Snapshot decidedAt = cluster.catalog().update(snapshot -> {
+                if (alreadyOrdered(snapshot, model, trainRequest).isPresent()) {
+                    return Transaction.on(snapshot).build();
+                }
+                Job job = draft.apply(snapshot);
+                Transaction.Builder change = JobDrawings.handOver(Jobs.submit(snapshot, job), job, drawn);
+                return rider.apply(Provenance.add(change, model, source.readings()))
+                        .build();
+            });
+            return alreadyOrdered(decidedAt, model, trainRequest).orElseGet(() -> new Accepted(draft.apply(decidedAt)));
+        }
     }
 
     /** A job of no iterations reads nothing of today's tables, so it works even if the model's query no longer does. */
@@ -203,14 +211,21 @@ public final class TrainingService implements AutoCloseable {
         return source;
     }
 
-    private TrainRequest inIterations(TrainRequest asked, Model model, FrozenQuery source) {
+    /** A search draws its rows in another way than a job, so for one they are only counted. */
+    private TrainRequest inIterations(
+            TrainRequest asked, TrainingRecipe recipe, boolean searching, StatementDrawings drawn) {
         if (!(asked.extent() instanceof TrainRequest.Epochs epochs)) {
             return asked;
         }
-        FeedSpec spec = new TrainingRecipe(0, model, source).feedSpec(store);
-        try (var drawn = new StatementDrawings(model.inputs().scanCoreSeconds())) {
-            return asked.withExtent(epochs.over(feeds.countRows(spec, drawn), spec.batchSize()));
-        }
+        FeedSpec spec = recipe.feedSpec(store);
+        long rows = searching
+                ? feeds.countRows(spec, drawn)
+                : feeds.countAndDraw(
+                        spec,
+                        Math.max(0, recipe.after()) + 1,
+                        guess -> epochs.over(guess, spec.batchSize()).count(),
+                        drawn);
+        return asked.withExtent(epochs.over(rows, spec.batchSize()));
     }
 
     /**

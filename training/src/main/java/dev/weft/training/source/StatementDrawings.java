@@ -80,6 +80,11 @@ public final class StatementDrawings implements Drawings, AutoCloseable {
         };
     }
 
+    /** That of all its files, if it has written any. */
+    public Optional<Lease> lease() {
+        return open.map(OpenLease::lease);
+    }
+
     @Override
     public void close() {
         open.ifPresent(OpenLease::close);

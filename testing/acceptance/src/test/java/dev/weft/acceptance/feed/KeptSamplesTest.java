@@ -89,6 +89,21 @@ final class KeptSamplesTest {
         }
     }
 
+    @Test
+    void aJobOfEpochsTakesOverWhatItsStatementDrewWhileItCounted() {
+        String definition = ", holdout = 0.2, batch_size = 6100) AS SELECT id * 1e0 AS n, x, lost FROM parcels";
+        try (Sql sql = cluster.connect((leader().index() + 1) % 3);
+                Sql atLeader = cluster.connect(leader().index())) {
+            sql.execute("CREATE OR REPLACE MODEL m WITH (label = 'lost', hidden = ARRAY[4]" + definition);
+            long before = atLeader.longValue(SCANS);
+            for (int job = 0; job < 2; job++) {
+                sql.execute("TRAIN MODEL m FOR 0.5 EPOCHS");
+            }
+            assertThat(atLeader.longValue(SCANS)).isEqualTo(before);
+            assertThat(resultIn(sql)).hasSize(1).isEqualTo(train(whole, definition, ""));
+        }
+    }
+
     private static LocalNode leader() {
         try (Sql sql = cluster.connect()) {
             String machine = (String) sql.value("SELECT machine FROM system.nodes WHERE leader");

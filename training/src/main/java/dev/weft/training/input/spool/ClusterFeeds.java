@@ -43,12 +43,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /** Implements {@link Feeds} on one node of a cluster. */
 public final class ClusterFeeds implements Feeds {
     /** How often a scan is tried. A statement that waits for one should outlast the loss of a node. */
     private static final int ATTEMPTS = 3;
+
+    /** A source may have more rows than is guessed, and a spool that ends too soon costs another scan. */
+    private static final double ROOM_FOR_GROWTH = 1.02;
 
     private final ClusterNode node;
     private final Store store;
@@ -119,6 +123,16 @@ public final class ClusterFeeds implements Feeds {
     }
 
     @Override
+    public long countAndDraw(FeedSpec spec, long first, LongUnaryOperator iterations, StatementDrawings drawn) {
+        var sampler = new SourceSampler(store, sizes, spec, SourceScan.Payload.EXAMPLE);
+        long until = first - 1 + iterations.applyAsLong((long) Math.ceil(ROOM_FOR_GROWTH * sampler.rows()));
+        try (Feed feed = open(spec, drawn, sampler)) {
+            drawn.persistently(() -> feed.spool(first, until));
+            return sampler.rowsDealt();
+        }
+    }
+
+    @Override
     public LongFunction<SamplingForecast> forecast(FeedSpec spec, double scanCoreSeconds, int nodes, int cores) {
         var limits =
                 new SpoolLimits(spec.encoding(), Math.max(1, sizes.guess(spec).allRows()), nodes);
@@ -143,7 +157,11 @@ public final class ClusterFeeds implements Feeds {
     }
 
     private Feed open(FeedSpec spec, Drawings drawings, SourceScan.Payload payload) {
-        return new SpooledFeed(store, spec, new SourceSampler(store, sizes, spec, payload), scans, drawings, () -> (int)
+        return open(spec, drawings, new SourceSampler(store, sizes, spec, payload));
+    }
+
+    private Feed open(FeedSpec spec, Drawings drawings, SourceSampler sampler) {
+        return new SpooledFeed(store, spec, sampler, scans, drawings, () -> (int)
                 node.membership().alive().stream().filter(Member::takesWork).count());
     }
 

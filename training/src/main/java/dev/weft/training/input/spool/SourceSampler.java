@@ -66,6 +66,7 @@ final class SourceSampler {
     private boolean counted;
     private boolean rowsAllDiffer;
     private long examplesSeen;
+    private long rowsDealt;
     private long marginFactor = 1;
     private Optional<KeyCounts> keys = Optional.empty();
     private volatile Optional<RowCounts> counts = Optional.empty();
@@ -82,6 +83,11 @@ final class SourceSampler {
     /** The source's size, as far as it is known. */
     long rows() {
         return Math.max(1, figures.allRows());
+    }
+
+    /** The source's size, as its last spool has found it. */
+    long rowsDealt() {
+        return rowsDealt;
     }
 
     /** What the first scan for examples has found. Any thread may ask. */
@@ -238,6 +244,7 @@ final class SourceSampler {
             Request request) {
         var dealt = SourceFigures.of(exact, spec.encoding(), figures.portions());
         requireRows(dealt.allRows());
+        rowsDealt = dealt.allRows();
         Blend mixed = Blend.of(spec, figures.weights(), dealt);
         List<SpoolIndex.Part> parts = new ArrayList<>();
         for (int stratum = 0; stratum < drawn.windows().size(); stratum++) {

@@ -143,7 +143,7 @@ final class SpooledFeed implements Feed {
 
     private Sample sample(int batchSize, long from, long until) {
         long started = System.nanoTime();
-        OpenLease lease = store.openScratchLease("Sampling from iteration " + from);
+        OpenLease lease = drawings.openLease(store, "Sampling from iteration " + from);
         try {
             var limits = new SpoolLimits(spec.encoding(), sampler.rows(), nodes.getAsInt());
             Optional<LowestRows.Taker> taker = heldOut.filter(KeptHeldOut::isMissing)

@@ -8,6 +8,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.training.source.Drawings;
+import dev.weft.training.source.StatementDrawings;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -74,6 +75,17 @@ public record JobDrawings(Catalog catalog, Job job) implements Drawings {
     @Override
     public OptionalDouble sourceCoreSeconds() {
         return OptionalDouble.of(job.recipe().orElseThrow().model().inputs().scanCoreSeconds());
+    }
+
+    /** Gives a job what its statement has drawn, in the transaction that records it. */
+    public static Transaction.Builder handOver(Transaction.Builder change, Job job, StatementDrawings drawn) {
+        Map<String, FileRef> files = drawn.all();
+        return files.isEmpty() || job.search().isPresent()
+                ? change
+                : drawn.lease()
+                        .orElseThrow()
+                        .guard(change)
+                        .put(key(job.id()), new Kept(files), FileRef.names(files.values()));
     }
 
     /** This needs no condition, so it also takes what is kept after the transaction's snapshot. */
