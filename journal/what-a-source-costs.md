@@ -13,7 +13,7 @@ run just before. Bytes are all that the workers read, also from sockets and temp
 | 10.4 million shipments, 4 GB on each worker | Bytes | Processor | Time | Aim |
 |---|--:|--:|--:|---|
 | `TRAIN` | 1.26, 1.14, 1.26 | 1.12, 1.26, 1.23 | 1.94, 2.04, 1.79 | 1.3 in bytes, met; 1.5 in time, missed |
-| `FOR n EPOCHS` | 2.47, 2.41, 2.41 | 2.56, 2.77, 2.43 | 3.5, 5.1, 3.3 | 1.3, missed |
+| `FOR n EPOCHS` | 2.47, 2.41, 2.41 | 2.56, 2.77, 2.43 | 3.5, 5.1, 3.3 | 1.3; see [below](#epochs) |
 | `CREATE MODEL` | 1.35, 1.35, 1.35 | 1.45, 1.64, 1.38 | 2.0, 2.3, 1.8 | 1.3, missed |
 | Shipments alone, a holdout and no `id` | 2.27, 2.46, 2.23 | 4.3, 3.3, 2.6 | 3.1, 4.6, 2.1 | 2, missed |
 
@@ -28,7 +28,16 @@ A job reads 220 to 240 MB more than the query at both sizes. That is its 33 MB o
 
 After a change of leader, the logs showed no further scan, in the two runs in which we counted them.
 
-RESTARTS
+With a slow filter on the readings, a job on the small tables took 1.53, 1.62 and 1.05 times as long while its three workers were restarted in turn, each after `weft away`, and had the quiet one's fingerprint. Three restarts were begun in each.
+The aim is 1.5, but so is the limit while one worker in three is away, and other builds shared the cores.
+
+## Epochs
+
+The tables show the count for `FOR n EPOCHS` as a pass of its own. The statement now makes the job's first pass instead, for the guessed rows and 2% more, and hands the spool and the held-out rows to the job in the transaction that records it.
+On the small tables that took 732 and 730 MB down to 426, 423 and 425, which is what `TRAIN` reads. The builds did not run in turn, and the large tables were not run again.
+
+Counting inside the job would also outlast the gateway, and show in `system.jobs`. We left it unbuilt, since a job's target could then change, and a bad source would fail a job where it now refuses a statement. The price is that
+a gateway's death during that pass loses it all, and that `wait = false` returns only after it. A search still counts by a pass of its own.
 
 ## Wrong guesses
 
@@ -42,7 +51,6 @@ None of this has been built.
 
 | Gap | Cause | Way |
 |---|---|---|
-| `FOR n EPOCHS` | The count is a pass without a window | Give it the window for the guessed rows, and record the statement's drawings with the job, which takes over a kept spool already. Counting inside the job would also outlast the gateway, but a job's target could then change |
 | `REFIT` | The check that the new version predicts alike draws the fit's sample again: its stages have the same sizes to the byte | Keep the fit's stages until the statement ends |
 | No `id` | Each row's hash is read from a temporary file and from a socket, in about 20 bytes. These rows have 17 | Count a bucket's hashes where they lie first |
 | `sample_weight` | A pilot would miss the few rows that have most of the weight, and a heavy row's portions would all fall into its id's segment | If the weight is in the id's table, always take the rows above a bound, and deal their portions by number. That is a new order, for new fits only |

@@ -99,8 +99,10 @@ final class KeptSamplesTest {
             for (int job = 0; job < 2; job++) {
                 sql.execute("TRAIN MODEL m FOR 0.5 EPOCHS");
             }
-            assertThat(atLeader.longValue(SCANS)).isEqualTo(before);
-            assertThat(resultIn(sql)).hasSize(1).isEqualTo(train(whole, definition, ""));
+            assertThat(atLeader.longValue(SCANS) - before)
+                    .as("one scan of eight pieces for each job")
+                    .isEqualTo(2 * 8);
+            assertThat(resultIn(sql)).hasSize(1).isEqualTo(train(whole, definition));
         }
     }
 

@@ -117,8 +117,9 @@ public final class SourceReads implements Callable<Integer> {
             trials.create("night", "", Year.SOURCE);
             client.rows("TRAIN MODEL night TO VERSION 0");
             if (cases.contains(Case.RESTARTS) && local.isPresent()) {
-                String slow = "FROM estate.readings WHERE reduce(sequence(1, %d), shock_g, (s, k) -> sin(s), s -> s) < 2"
-                        .formatted(slowness);
+                String slow =
+                        "FROM estate.readings WHERE reduce(sequence(1, %d), shock_g, (s, k) -> sin(s), s -> s) < 2"
+                                .formatted(slowness);
                 trials.create("slow", "", Year.SOURCE.replace("FROM estate.readings", slow));
                 client.rows("TRAIN MODEL slow TO VERSION 0");
             }
@@ -208,7 +209,10 @@ public final class SourceReads implements Callable<Integer> {
             while (!job.isDone()) {
                 restart(cluster, cluster.node(3 + restarts++ % workers));
             }
-            note("RESTARTS (%d begun), over a quiet job".formatted(restarts), Case.RESTARTS, job.join(), quiet);
+            // The meters miss what a worker used before its restart, so only the time counts.
+            double seconds = job.join().seconds;
+            print("RESTARTS, %d begun: %.2f times a quiet job (%.1f s)", restarts, seconds / quiet.seconds, seconds);
+            record(Case.RESTARTS, seconds / quiet.seconds);
         }
 
         /** Each iteration is committed, so that the job outlasts the change. That moves many bytes, so the scans are counted instead. */
@@ -217,7 +221,8 @@ public final class SourceReads implements Callable<Integer> {
             execute("TRAIN MODEL tonight FOR %d ITERATIONS WITH (commit_every = 1, wait = false)"
                     .formatted(Math.max(500, iterations)));
             await("SELECT count(*) > 0 FROM tonight.versions WHERE version > 0");
-            String machine = value("SELECT machine FROM system.nodes WHERE leader").toString();
+            String machine =
+                    value("SELECT machine FROM system.nodes WHERE leader").toString();
             int leader = Integer.parseInt(machine.substring("node-".length()));
             long before = scansBegunBeside(leader, cluster);
             cluster.weft("away", machine).orThrow();
@@ -225,7 +230,9 @@ public final class SourceReads implements Callable<Integer> {
             cluster.node(leader).stop();
             await("SELECT count(*) = count(ended_at) FROM system.jobs");
             long scans = scansBegunBeside(leader, cluster) - before;
-            print("LEADER, changed at version %s of %s: %d more scans", handedOverAt, value("SELECT max(version) FROM tonight.versions"), scans);
+            print(
+                    "LEADER, changed at version %s of %s: %d more scans",
+                    handedOverAt, value("SELECT max(version) FROM tonight.versions"), scans);
             record(Case.LEADER, scans);
             cluster.startAll();
         }
@@ -233,7 +240,11 @@ public final class SourceReads implements Callable<Integer> {
         private static long scansBegunBeside(int leader, LocalCluster cluster) {
             return IntStream.range(0, cluster.gateways())
                     .filter(gateway -> gateway != leader)
-                    .mapToLong(gateway -> cluster.node(gateway).log().lines().filter(line -> line.contains("Spooled ") || line.contains("Reading a source")).count())
+                    .mapToLong(gateway -> cluster.node(gateway)
+                            .log()
+                            .lines()
+                            .filter(line -> line.contains("Spooled ") || line.contains("Reading a source"))
+                            .count())
                     .sum();
         }
 

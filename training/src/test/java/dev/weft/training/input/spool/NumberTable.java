@@ -1,6 +1,5 @@
 package dev.weft.training.input.spool;
 
-import dev.weft.training.input.scan.SourceStages;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.Holdout;
@@ -14,6 +13,7 @@ import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourcePart;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SourceScanner;
+import dev.weft.training.input.scan.SourceStages;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.SourceQuery;
 import java.util.ArrayList;
