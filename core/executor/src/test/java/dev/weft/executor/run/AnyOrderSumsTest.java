@@ -108,6 +108,26 @@ final class AnyOrderSumsTest {
         assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
     }
 
+    @Test
+    void whenNodesJoinRaggedGridsAndTheseThenLineUp() throws IOException {
+        Program program = network(List.of(800, 800, 800), Activation.RELU, NetworkDesign.PLAIN, 130);
+        Layout ragged = layout(program, 7, 4, LinkCosts.NETWORK);
+        int block = ragged.grain().tile();
+        LinedUpGrids grids =
+                LinedUpGrids.of(ArithmeticProfile.of(program), 12, block).orElseThrow();
+        Layout linedUp = ragged.withMachines(
+                        IntStream.range(0, grids.nodes()).boxed().toList())
+                .withHomes(grids.homes(0, block));
+        assertThat(linedUp.homes())
+                .as("with the thin layers")
+                .hasSizeGreaterThan(ragged.homes().size());
+        Rehearsal rehearsal = new Rehearsal(program, 7);
+        rehearsal.dealAtRandom(grids.nodes(), new Random(1));
+
+        assertThat(rehearsal.run(ragged, -1, 1, Rehearsal.joining(5, ragged, linedUp)))
+                .isEqualTo(rehearsal.expected(-1));
+    }
+
     /** All that may befall a large job, while its turns change and held-out rows are scored beside it. */
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("fewSeeds")

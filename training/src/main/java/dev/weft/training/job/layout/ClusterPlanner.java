@@ -185,7 +185,7 @@ public final class ClusterPlanner {
                                 .formatted(up.size())));
     }
 
-    /** An assignment with more nodes than the present one, if it is worth a new attempt. */
+    /** An assignment with more nodes than the present one, or whose grids line up again, if it is worth a new attempt. */
     Optional<NodeAssignment> larger(
             Job job,
             Model model,
@@ -198,11 +198,19 @@ public final class ClusterPlanner {
             return Optional.empty();
         }
         return assignWithoutLaggards(job, model, trusted, speeds, Optional.empty())
-                .filter(other -> other.workers().size() > present.workers().size())
-                .filter(other -> asked > 0
-                        || other.plan().seconds() * GAIN_WORTH_A_CHANGE
-                                < present.plan().seconds()
-                        || paysBack(present, other.workers().size(), secondsLeft));
+                .filter(other -> linesUpAgain(present, other, secondsLeft)
+                        || (other.workers().size() > present.workers().size()
+                                && (asked > 0
+                                        || other.plan().seconds() * GAIN_WORTH_A_CHANGE
+                                                < present.plan().seconds()
+                                        || paysBack(present, other.workers().size(), secondsLeft))));
+    }
+
+    /** Such grids leave nodes over, so they may have fewer than the ragged ones with which a job got through a fault. */
+    private static boolean linesUpAgain(NodeAssignment present, NodeAssignment other, double secondsLeft) {
+        return other.plan().layout().linedUp()
+                && !present.plan().layout().linedUp()
+                && present.repaysAnAttempt((GAIN_WORTH_A_CHANGE - 1) * secondsLeft);
     }
 
     /**
@@ -279,7 +287,8 @@ public final class ClusterPlanner {
                 new Plan(layoutOn(candidates, present.seating()), present.plan().estimate());
         Plan fresh =
                 new Plan(layoutOn(candidates, larger.seating()), larger.plan().estimate());
-        if (!model.program().keyedTables().isEmpty()
+        if (larger.workers().size() <= present.workers().size()
+                || !model.program().keyedTables().isEmpty()
                 || Retiling.earliestJoining(nextIteration(model))
                         < model.program().steadyFrom()
                 || Stream.of(from, fresh)

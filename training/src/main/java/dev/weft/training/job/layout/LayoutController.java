@@ -132,7 +132,10 @@ public final class LayoutController {
         }
         larger.ifPresentOrElse(
                 next -> attemptLayout.giveWayTo(next, trusted), () -> attemptLayout.keepDespite(trusted));
-        return larger.map(_ -> new Reassign("more nodes are up"));
+        return larger.map(next -> new Reassign(
+                next.workers().size() > attemptLayout.assignment().workers().size()
+                        ? "more nodes are up"
+                        : "its grids can line up again"));
     }
 
     /** A spare shows no speed, so a moment's slowness would otherwise keep it out of every later plan. */
@@ -177,7 +180,7 @@ public final class LayoutController {
         if (2 * lasting.size() <= present.workers().size()) {
             return Optional.empty();
         }
-        speeds.learn(lasting);
+        speeds.learnAtWork(lasting);
         List<String> laggards = laggardsDue(attemptLayout, present.workers(), lasting, now);
         if (laggards.isEmpty()
                 || !present.repaysAnAttempt(secondsLeft)

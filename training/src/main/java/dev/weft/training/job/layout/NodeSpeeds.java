@@ -71,6 +71,18 @@ final class NodeSpeeds {
     }
 
     /**
+     * Takes the speeds that nodes have shown at work. These include queries and saves, which an idle reading does not, so the other nodes'
+     * readings change by as much as the typical one has. Otherwise a spare would look far faster than its equals.
+     */
+    synchronized void learnAtWork(Map<String, Double> shown) {
+        double before = median(Maps.filterKeys(byNode, shown::containsKey));
+        double change = before > 0 ? median(Maps.filterKeys(shown, byNode::containsKey)) / before : 1;
+        Map<String, Double> all = new HashMap<>(Maps.transformValues(byNode, flops -> change * flops));
+        all.putAll(shown);
+        learn(all);
+    }
+
+    /**
      * Takes new readings. Nodes that were left out keep their old one, so that they stay out until they are measured
      * again. Those that are no longer members lose theirs, which would otherwise come to decide what is typical.
      */

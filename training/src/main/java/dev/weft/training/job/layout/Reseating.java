@@ -66,6 +66,13 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
     Optional<Plan> enlarged(Plan present, Plan fresh) {
         List<Integer> line = present.layout().machines();
         List<Integer> newcomers = newcomers(fresh, line);
+        if (fresh.layout().linedUp()) {
+            // Such grids follow the same line as ragged ones, so most tiles stay within their layer. The newcomers come
+            // last, as the thin layers do.
+            List<Integer> order =
+                    Stream.concat(line.stream(), newcomers.stream()).toList();
+            return Optional.of(price(fresh.layout().withMachines(order))).filter(plan -> plan.fits(machines));
+        }
         Optional<Plan> kept = newcomers.size() == 1 && isPlain(present.layout())
                 ? evened(TileRebalancer.withTwin(present.layout(), busiest(present), newcomers.getFirst()))
                 : Optional.empty();
@@ -102,8 +109,10 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
         return plan.seconds() * plan.layout().nodeCount() <= TOLERANCE * whole.seconds() * line.size();
     }
 
+    /** Prices leave out what turns gain, so grids that line up look dearer than they are, and the planner has allowed for that. */
     private boolean rivals(Plan plan, Plan best) {
-        return plan.seconds() <= TOLERANCE * best.seconds()
+        return !best.layout().linedUp()
+                && plan.seconds() <= TOLERANCE * best.seconds()
                 && plan.layout().nodeCount() >= best.layout().nodeCount();
     }
 

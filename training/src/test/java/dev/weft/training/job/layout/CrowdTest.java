@@ -21,6 +21,7 @@ import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
 import dev.weft.planner.layout.Tile;
+import dev.weft.planner.layout.TileRebalancer;
 import dev.weft.planner.layout.TurnWeights;
 import dev.weft.training.job.control.NodeProcessId;
 import dev.weft.training.job.protocol.AttemptAssignment;
@@ -115,6 +116,35 @@ final class CrowdTest {
                 .afterLoss(PLAN.layout().withMachines(line), () -> {
                     throw new AssertionError("planned afresh");
                 })
+                .orElseThrow();
+
+        assertThat(after.layout().homes()).isEqualTo(PLAN.layout().homes());
+    }
+
+    @Test
+    void gridsLineUpAgainWhenLostNodesComeBack() {
+        for (int nodes : List.of(NODES - 4, NODES - 1)) {
+            Plan ragged = Planner.plan(PROGRAM, Geometry.DEFAULT, MACHINES.subList(0, nodes), LinkCosts.NETWORK);
+            assertThat(ragged.layout().linedUp()).isFalse();
+
+            Layout after = new Reseating(PROGRAM, Geometry.DEFAULT, MACHINES, LinkCosts.NETWORK)
+                    .enlarged(ragged, PLAN)
+                    .orElseThrow()
+                    .layout();
+
+            assertThat(after.homes()).isEqualTo(PLAN.layout().homes());
+            assertThat(after.machines())
+                    .doesNotHaveDuplicates()
+                    .startsWith(ragged.layout().machines().toArray(Integer[]::new));
+        }
+    }
+
+    @Test
+    void aNewAttemptLeavesRaggedGridsForThoseThatLineUp() {
+        Plan ragged = Planner.plan(PROGRAM, Geometry.DEFAULT, MACHINES.subList(0, NODES - 1), LinkCosts.NETWORK);
+
+        Plan after = new Reseating(PROGRAM, Geometry.DEFAULT, MACHINES, LinkCosts.NETWORK)
+                .afterLoss(TileRebalancer.withTwin(ragged.layout(), 0, Reseating.VACANT), () -> Optional.of(PLAN))
                 .orElseThrow();
 
         assertThat(after.layout().homes()).isEqualTo(PLAN.layout().homes());

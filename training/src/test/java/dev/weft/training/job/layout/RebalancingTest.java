@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.catalog.Transaction;
 import dev.weft.executor.WorkCounters;
 import dev.weft.language.ExtraInputs;
 import dev.weft.planner.Plan;
@@ -353,6 +354,60 @@ final class RebalancingTest {
         speeds.measureAgain(ids.subList(1, NODES), ids.subList(1, NODES), ids.subList(0, 1));
 
         assertThat(speeds.of(0, OperandKind.FLOATS).values()).hasSize(NODES).containsOnly(FLOPS);
+    }
+
+    @Test
+    void aSpareLooksNoFasterThanItsEqualsOnceTheyShareTheirCoresWithQueries() {
+        List<String> ids = nodes.stream().map(node -> node.self().id()).toList();
+        speeds.learn(Map.of(ids.get(0), FLOPS, ids.get(1), FLOPS, ids.get(2), FLOPS, ids.get(3), FLOPS / 5));
+
+        speeds.learnAtWork(Map.of(ids.get(0), FLOPS / 2, ids.get(1), FLOPS / 2));
+
+        assertThat(speeds.of(0, OperandKind.FLOATS))
+                .containsEntry(ids.get(2), FLOPS / 2)
+                .containsEntry(ids.get(3), FLOPS / 10);
+    }
+
+    @Test
+    void aJobInRaggedGridsGoesOverToFewerNodesWhoseGridsLineUp() {
+        IntStream.range(0, 38).forEach(_ -> offer(cluster.addNode(), AMPLE_BYTES));
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        cluster.catalog()
+                .commit(Transaction.on(cluster.catalog().latest())
+                        .put("costs", LinkCosts.NETWORK)
+                        .build());
+        var options = Map.<String, Object>of(
+                "label",
+                "y",
+                "hidden",
+                Collections.nCopies(5, 12_234L),
+                "batch_size",
+                8192L,
+                "optimizer",
+                "sgd",
+                "precision",
+                "int8");
+        var model = new Model(
+                "m",
+                "id",
+                Instant.EPOCH,
+                ModelDefinition.of(options, MODEL.definition().source(), Optional.empty()),
+                new Model.Inputs(MODEL.inputs().encoding(), 256, 16, 10, 0));
+        List<NodeProcessId> all = clusterPlanner.workers();
+        Map<String, Double> uneven =
+                all.stream().collect(toMap(NodeProcessId::id, node -> FLOPS / (1 + all.indexOf(node) % 2)));
+        NodeAssignment ragged =
+                clusterPlanner.assign(JOB, model, all.subList(1, all.size()), List.of(), uneven, Optional.empty());
+        assertThat(ragged.workers()).hasSize(43);
+
+        NodeAssignment next =
+                clusterPlanner.larger(JOB, model, ragged, all, Map.of(), HOUR).orElseThrow();
+
+        assertThat(next.plan().layout().linedUp()).isTrue();
+        assertThat(next.workers()).hasSize(42);
+        assertThat(clusterPlanner.enlarged(JOB, model, ragged, next, Map.of()))
+                .as("no node can leave an attempt")
+                .isEmpty();
     }
 
     @Test
