@@ -29,11 +29,15 @@ public final class Monitor implements Extension {
 
     private final ClusterNode cluster;
     private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Supplier<Probe.Answer> standing;
     private volatile Optional<String> notServing = Optional.of("starting");
     private volatile Supplier<List<Ailment>> troubles = List::of;
 
     public Monitor(ClusterNode cluster) {
         this.cluster = cluster;
+        this.standing = new SlowCheck<>(
+                this::standingInCatalog,
+                () -> cluster.self().gateway() && cluster.membership().leader().isPresent());
         JvmMetrics.builder().register(registry);
     }
 
@@ -60,10 +64,10 @@ public final class Monitor implements Extension {
      * next gateway may then be restarted.
      */
     private Probe.Answer readiness() {
-        Optional<String> obstacle = notServing.or(this::troubleWithQueries);
-        if (obstacle.isPresent()) {
-            return text(false, obstacle.get());
-        }
+        return notServing.or(this::troubleWithQueries).map(why -> text(false, why)).orElseGet(standing);
+    }
+
+    private Probe.Answer standingInCatalog() {
         try {
             String self = cluster.self().id();
             boolean member = Member.in(cluster.catalog().snapshot(Member.key(self)), self)
