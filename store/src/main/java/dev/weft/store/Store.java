@@ -126,7 +126,11 @@ public interface Store extends AutoCloseable {
      */
     void reinstate(FileRef file, InputStream bytes) throws IOException;
 
+    /** Waits for up to a minute while a new leader counts the files. */
     StoreStatus status();
+
+    /** The same, but it fails after a few seconds. */
+    StoreStatus promptStatus();
 
     @Override
     void close();

@@ -9,6 +9,7 @@ import dev.weft.server.cli.CommandException;
 import dev.weft.server.cli.Gateway;
 import dev.weft.server.cli.GatewayOptions;
 import dev.weft.server.cli.Interruption;
+import dev.weft.sql.tables.catalog.WeftError;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -37,6 +38,9 @@ public final class AwayCommand implements Callable<Integer> {
 
     /** An idle node is ready to stop after this long, so a shorter wait needs no explaining. */
     private static final Duration USUAL_WAIT = Duration.ofSeconds(4);
+
+    /** Moving the lead off the node is what keeps the catalog, and the count of the files, from answering for a while. */
+    private static final Duration OUTAGE_MAX = Duration.ofMinutes(10);
 
     @Mixin
     private GatewayOptions server;
@@ -96,7 +100,7 @@ public final class AwayCommand implements Callable<Integer> {
             Thread.sleep(POLL_INTERVAL);
             Set<String> ended = new HashSet<>(ids);
             Map<String, String> addressesByWait = new TreeMap<>();
-            for (ResultSet row = statement.executeQuery(AWAY_NODES); row.next(); ) {
+            for (ResultSet row = awayNodes(statement); row.next(); ) {
                 if (ended.remove(row.getString("node_id")) && row.getString("stop_waits_for") != null) {
                     addressesByWait.putIfAbsent(row.getString("stop_waits_for"), row.getString("address"));
                 }
@@ -114,6 +118,25 @@ public final class AwayCommand implements Callable<Integer> {
                             "The stop" + (rack != null ? " of " + address : "") + " waits for " + waitsFor + ".");
                 }
             });
+        }
+    }
+
+    static ResultSet awayNodes(Statement statement) throws SQLException, InterruptedException {
+        Deadline deadline = Deadline.after(OUTAGE_MAX);
+        for (int tries = 1; ; tries++) {
+            try {
+                return statement.executeQuery(AWAY_NODES);
+            } catch (SQLException e) {
+                if (e.getErrorCode()
+                                != WeftError.CATALOG_UNAVAILABLE.toErrorCode().getCode()
+                        || deadline.passed()) {
+                    throw e;
+                }
+                if (tries == 1) {
+                    System.err.println("The stop waits for a leader that knows the state of the cluster.");
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
         }
     }
 }

@@ -64,7 +64,10 @@ public final class Monitor implements Extension {
      * next gateway may then be restarted.
      */
     private Probe.Answer readiness() {
-        return notServing.or(this::troubleWithQueries).map(why -> text(false, why)).orElseGet(standing);
+        return notServing
+                .or(this::troubleWithQueries)
+                .map(why -> text(false, why))
+                .orElseGet(standing);
     }
 
     private Probe.Answer standingInCatalog() {

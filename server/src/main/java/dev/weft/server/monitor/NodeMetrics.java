@@ -158,7 +158,7 @@ public record NodeMetrics(
 
     private void readFiles(MetricsScrape metricsScrape) {
         try {
-            StoreStatus status = store.status();
+            StoreStatus status = store.promptStatus();
             metricsScrape.gauge("files", "Files of tables and models.", status.files());
             metricsScrape.gauge("files_bytes", "Their size, counting each once.", status.bytes());
             metricsScrape.gauge(

@@ -22,6 +22,11 @@ import java.util.function.Supplier;
  * latest round.
  */
 public final class MaintenanceLeadership {
+    /** A new leader reads every manifest, which took ten seconds on 100 busy nodes. */
+    public static final Duration COUNTING_PATIENCE = Duration.ofMinutes(1);
+
+    private static final Endpoint<Void, Boolean> IS_COUNTING =
+            new Endpoint<>("store.is-counting", Void.class, Boolean.class);
     private static final Endpoint<Void, StoreStatus> STATUS =
             new Endpoint<>("store.status", Void.class, StoreStatus.class);
     private static final Endpoint<FileRef, Need> NEED = new Endpoint<>("store.need", FileRef.class, Need.class);
@@ -45,6 +50,10 @@ public final class MaintenanceLeadership {
                         STATUS,
                         _ -> Optional.ofNullable(status)
                                 .orElseThrow(() -> new ClusterException("No round of maintenance has finished here")));
+        cluster.rpc()
+                .handle(
+                        IS_COUNTING,
+                        _ -> storeMaintenance != null && cluster.catalog().isLeader());
         cluster.rpc().handle(NEED, this::needOf);
     }
 
@@ -89,11 +98,33 @@ public final class MaintenanceLeadership {
                         "no copy was found, and no leading gateway has said whether there should be one"));
     }
 
-    public StoreStatus status() throws InterruptedException {
-        return askLeader(STATUS, null)
-                .orElseThrow(() -> new CatalogUnavailable(
-                        "The state of the files is not known yet, because no gateway has been leading; try again",
-                        null));
+    /** @param forCounting how long to go on asking a leader that has yet to finish its first round */
+    public StoreStatus status(Duration forCounting) throws InterruptedException {
+        Deadline deadline = Deadline.after(forCounting, cluster.clock());
+        while (true) {
+            Optional<StoreStatus> counted = askLeader(STATUS, null);
+            if (counted.isPresent()) {
+                return counted.get();
+            }
+            boolean counting = isLeaderCounting();
+            if (!counting || deadline.passed()) {
+                throw new CatalogUnavailable(
+                        "The state of the files is not known yet, because %s; try again"
+                                .formatted(counting ? "a new leader is counting them" : "no gateway has been leading"),
+                        null);
+            }
+        }
+    }
+
+    private boolean isLeaderCounting() {
+        try {
+            return cluster.membership()
+                    .leader()
+                    .filter(leader -> cluster.rpc().call(leader, IS_COUNTING, null, Duration.ofSeconds(1)))
+                    .isPresent();
+        } catch (RpcException _) {
+            return false;
+        }
     }
 
     private Need needOf(FileRef file) {

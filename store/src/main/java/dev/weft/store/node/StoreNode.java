@@ -252,8 +252,17 @@ public final class StoreNode implements Store {
 
     @Override
     public StoreStatus status() {
+        return status(MaintenanceLeadership.COUNTING_PATIENCE);
+    }
+
+    @Override
+    public StoreStatus promptStatus() {
+        return status(Duration.ZERO);
+    }
+
+    private StoreStatus status(Duration forCounting) {
         try {
-            return maintenanceLeadership.status();
+            return maintenanceLeadership.status(forCounting);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new ClusterException("Interrupted while asking for the state of the files", e);
