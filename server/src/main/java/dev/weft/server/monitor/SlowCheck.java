@@ -1,6 +1,7 @@
 package dev.weft.server.monitor;
 
-import com.google.common.base.Throwables;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Deadline;
 import java.time.Duration;
@@ -38,13 +39,12 @@ final class SlowCheck<T> implements Supplier<T> {
         Run<T> current = current();
         while (true) {
             try {
-                return Uninterruptibles.getUninterruptibly(current.result(), GLANCE);
+                return requireNonNull(Uninterruptibles.getUninterruptibly(current.result(), GLANCE));
             } catch (TimeoutException _) {
                 if (current.overdue().passed() && last.isPresent() && isOnlySlow.getAsBoolean()) {
                     return last.orElseThrow();
                 }
             } catch (ExecutionException e) {
-                Throwables.throwIfUnchecked(e.getCause());
                 throw new IllegalStateException(e);
             }
         }
