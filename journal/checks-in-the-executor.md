@@ -53,7 +53,7 @@ Scoring the published version early saves the end one such pass. The rest of the
 | The test machines' links | 1.18 | 1.6 to 1.9 | 3.3 |
 | 10 Gbit/s | 0.66 | 0.7 | 1.4 |
 
-Three quarters of a check's bytes are float32 sums, which is the price of `predict`'s bits. A job's end is its last save and two passes, or three if it made no check. So 2 s for a check and 10 s for the end are within reach, and not shown.
+Three quarters of a check's bytes are float32 sums, which is the price of `predict`'s bits. A job's end is its last save and two passes, or three if it made no check. So 2 s for a check and 10 s for the end seemed within reach. On real machines [a pass took 13 s](starts-and-ends.md#why-a-pass-takes-13-s).
 
 ## What is left
 

@@ -3,6 +3,35 @@
 [On a hundred machines](where-the-time-goes.md#the-runs), a cold job started 20 s later than the release's, a kill cost 60 s against a target of 15, and a job's end took 14 s against 10.
 The runs here are of a dedicated gateway and six local nodes of one thread, five at work and one spare, on eleven cores of an Emerald Rapids whose load average was about 90.
 
+## A cold start, and a cold spare
+
+[Muon's integer kernels](muon-on-tiles.md) take 3 s to compile. A layer's update kept its node from the backward pass that the next layer waited for, so the layers compiled in turn.
+
+| Option | Verdict |
+|---|---|
+| In every node's warm-up | Tried earlier: 5 s more at every start, also where nothing trains |
+| Before the job is planned | It would spoil the measuring of the nodes' speeds, which comes then |
+| **When an attempt starts on a node, if its program has such tiles** | Chosen. All nodes compile at once, beside the sampling, and nobody waits for it |
+| Spares too, at that moment | They take part in the scan, and every short job would pay |
+| **Spares at the job's looks at its nodes,** the first after 30 s | Chosen. They bind the program, plan an iteration and compile, as a node does before it joins. Where most nodes are left over, none does |
+
+The model had six layers of 2,048 in a pipeline, with `muon_tile = 128`. Old and new ran **at the same time** on the same cores, three times, on new clusters. The kill came 45 s into a second job. Version 8 had one fingerprint in all six runs.
+
+| Seconds | Before | Now |
+|---|---|---|
+| The first two iterations of a cold job | 15.3, 14.9, 13.7 | 11.8, 8.2, 9.9 |
+| The whole job of eight iterations | 30.2, 30.8, 35.8 | 27.5, 20.3, **35.1** |
+| The first two iterations after a kill | 9.2, 4.2, 8.9 | 3.2, 2.4, 3.5 |
+| An iteration just before that kill | 0.9, 0.2, 0.6 | 0.8, 0.4, 0.6 |
+
+The first two rows are the gain of compiling at once, and the third is that of the warm spare. Neither does anything in a steady iteration, or uses a disk.
+These nodes shared their cores and had next to no scan, so compiling took 3 to 13 s and little of it was hidden. On machines of their own it should fit into the scan's 5 to 8 s. **That the 20 s are gone there is not shown.**
+
+**A wrong start.** Our first runs had a batch of 1,024, whose default tiles of 64 use no integers. They showed what else is cold: binding the program takes 2.5 to 4 s, most of it in the SQL parser. A spare used to pay that after the kill.
+
+**Not built.** A resumed node loads its slots by name, so the average comes before the live weights that the first pass needs. The other order would save a third of the load, which took 0.6 s for 170 MB.
+Survivors could keep their tiles, links and loaded examples, but only by holding a second version in memory, or a run beyond its attempt. The release's first iteration after a fault took 5.5 s longer on a hundred warm machines, and we have not traced where.
+
 ## The end that seemed to leave the executor
 
 The leader's log had "closes attempt 1: the job is over", and 14 s later the score of the last version. So we wrote that it was scored after the attempt had closed, and suspected `checksSkipped`.
@@ -29,7 +58,7 @@ Bare TCP moved 120 to 220 MB a second between most of those machines, and 40 to 
 | Whole columns, so that no sums travel | 780 | 330 | The same |
 | Training's sums, in any order | About 200 | | Other bits than `evaluate`'s, and no engine can stand in |
 
-The second is the one to build: it keeps the bits. None was built.
+The second is the one to build: it keeps the bits. None was built, so a check and an end cost what they did. The check for a constant also still scores from the gateway.
 
 ## One way of judging
 
