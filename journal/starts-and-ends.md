@@ -81,3 +81,8 @@ With ten faults in a night of eight hours, and 12 s for each besides the repeate
 
 **So the target of 15 s is missed on purpose.** It would cost the night a third of its rows. A job already commits more often once faults come more often, and `commit_every` is there for other needs.
 Only a cheaper save, or rebuilding the lost tile, can reach that target.
+
+## Left open: a node that recovers too late
+
+On a hundred machines beside analysts, attempts were closed for a sick node some 15 to 35 s after it was well again. Once a job gives way, `GrantPolicy` fixes the attempt's end, training stands for that save, and nothing takes the decision back.
+The cure would lift that end when all the attempt's nodes are trusted again, and have `AttemptLayout` drop its successor. It is not built.
