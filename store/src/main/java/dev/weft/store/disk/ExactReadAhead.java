@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.weft.cluster.base.Deadline;
+import java.util.concurrent.atomic.AtomicLong;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -24,19 +24,25 @@ final class ExactReadAhead {
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
     private static final long SLOW_READ_NANOS = Duration.ofMillis(20).toNanos();
-    private static final Duration MEMORY = Duration.ofMinutes(1);
 
-    private volatile Deadline slowUntil = Deadline.after(Duration.ZERO);
+    /** The disk counts as slow while readers wait for more than a tenth of the time. One hiccup of half a second is forgiven. */
+    private static final int TIMES_THE_WAIT = 10;
+
+    private static final long FORGIVEN_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private final AtomicLong slowUntil = new AtomicLong(System.nanoTime() - FORGIVEN_NANOS);
 
     void noteRead(long nanos) {
         if (nanos > SLOW_READ_NANOS) {
-            slowUntil = Deadline.after(MEMORY);
+            long now = System.nanoTime();
+            slowUntil.updateAndGet(until -> now + Math.min(MEMORY_NANOS, Math.max(until - now, -FORGIVEN_NANOS) + TIMES_THE_WAIT * nanos));
         }
     }
 
     /** It is only a hint, so a file that is gone is left for the read to find. */
     void fetch(Path file, long position, long length) {
-        if (!IS_LINUX || slowUntil.passed()) {
+        if (!IS_LINUX || slowUntil.get() - System.nanoTime() < 0) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {

@@ -27,7 +27,7 @@ final class ExactReadAheadTest {
         new Random(1).nextBytes(noise);
         DurableFiles.replace(file, noise);
         var readAhead = new ExactReadAhead();
-        readAhead.noteRead(Duration.ofSeconds(1).toNanos());
+        readAhead.noteRead(Duration.ofSeconds(10).toNanos());
         // The first time also loads classes from the disk.
         bytesFetchedForAChunk(file, readAhead);
 
