@@ -57,3 +57,51 @@ The held-out loss was 0.028, where a constant has 0.031. On 130,000 shipments th
 One append failed in the leader's restart: [`/ready` lagged behind the refusals](bugs/gateway-was-ready-while-it-refused.md). A statement can still fall between two probes, in roughly one restart of fifteen.
 It then shows as "Error fetching next", since the driver repeats a 503 at the same gateway, and it counts as failed.
 After that fix, a job of 130 s on 350,000 shipments had its leader restarted with notice and a worker paused for 25 s, beside 1,000 corrections a minute. None of its 892 statements failed or was wrong.
+
+## Disks at their limit
+
+In its first half hour on 100 machines, whose disks move 48 MiB/s, the job lost its catalog, a scan and five attempts, with no fault behind any of them. **None of the cures has run on such disks yet.** They rest on that run's logs and counters, on unit tests, and on one quick disk.
+
+| What was seen | Cause | Cure |
+|---|---|---|
+| "The catalog is unavailable", twice. The worst lookup took 2.9 to 6.6 s during each of four saves, and mostly under 0.8 s between | A save gives each disk two files of 200 to 260 MB, and syncs each at once. The witnesses' syncs wait behind those ten seconds, and every read of the catalog waits for the change under way. A change had 30 s for slow disks, but a read had 5 | `WriteBehind` syncs a large file in steps of about 0.2 s. A read waits up to 30 s while the leader says that witnesses answer but still sync |
+| The scan began again after that | Probably its first piece could not be recorded, and went with its lease | The record is tried for as long as an outage counts as short |
+| Nine nodes were "stuck" for a second, ten seconds into the second stage | Probably the stage's filter: all nodes fetch it from three, one thread reading and the others waiting for its lock. No dump shows it | Threads are stuck only if no piece of a file has reached any of them for 10 s. The wait for a filter frees the engine's thread |
+| "Its disk reads slowly" (56 to 398 ms) or "syncs slowly" (4 to 12 s), during repairs and third copies. This cost the five attempts | A probe was excused only by arrears, which build up above 50 MB/s. Readers wait for the disk, so at 48 MiB/s there are hardly any. Written bytes were counted as they arrived, long before their sync | A disk that has lately moved 25 MB/s is excused probes of up to 2 s. A sick disk that still moves so much is then not found |
+| "Has not returned in 1459 s" | Trino counts from the clock's zero until a node has first answered | That logger is off |
+
+We first blamed the scan's reads for the witnesses' syncs. The times of the tiles' files showed that it was the saves. The guest's own counters show no queue at all (1.1 ms a read), so its depth is inferred from the probes: up to 12 s behind writes, and 0.4 s behind reads.
+Steps alone would have made the verdicts worse, since a writer that waits for its disk has no arrears either.
+
+### Steps
+
+A fixed step of 4 MB would cost a quick disk hundreds of flushes a second, so it follows the disk, from 4 to 64 MB. Stepping only through the last sync would not do, since Linux begins to write by itself at a tenth of free memory, which is 200 MB there.
+A writer waits for a step for a second at most, so a sick disk cannot make an upload time out. A draft that its writer does not keep now reaches the disk too, once it is larger than a step.
+
+Two files of 230 MiB were written at once beside a loop of small syncs, on an Intel Xeon (Emerald Rapids) with a shared disk of about 2 GB/s, old and new in turn.
+
+| Nine runs each | Both files, ms | Worst small sync, ms |
+|---|--:|--:|
+| One sync | 279 to 365 | 102 to 191 |
+| Steps | 284 to 377 | 48 to 88 |
+
+### Read-ahead
+
+A pass read 180 GB in the processes and 294 GB from the disks. Those have a read-ahead of 8 MB, and Linux takes the second request of a chunk for the start of a stream. Chunks were read through the store from a cold file on the disk above, three times each.
+
+| Chunk | Fetched over wanted | With exact requests | Time, ms | With exact requests |
+|---|--:|--:|--:|--:|
+| 100 kB | 2.58 | 1.71 | 40 to 44 | 103 to 138, with the first native call |
+| 700 kB | 1.43 | 1.16 | 115 to 159 | 127 to 146 |
+| 2 MB | 2.90 | 1.07 | 119 to 136 | 92 to 105 |
+| 8 MB | 2.51 | 1.01 | 106 to 117 | 110 to 127 |
+| The whole file | 1.05 | 1.00 | 115 to 125 | 280 to 319 |
+
+What is left is the checksummed unit of 64 kB. Exact requests ("Fetch from the disk only the bytes that a read wants") lose on a quick disk, so they are made only while readers wait for a tenth of the time.
+At first one read of 20 ms turned them on, which happened in two runs of three. Now the whole file takes 117 to 120 ms again. `POSIX_FADV_RANDOM` fetched as little, but took 184 ms where `WILLNEED` took 125.
+
+### Left
+
+- A read still waits for a change that no majority of witnesses can have confirmed yet. Sparing it that would take lookups out of the saves altogether, but changes the argument about resumed leaders.
+- A job that has decided to leave a sick node does so at its next commit, even if the node is well by then. That was so in three of the five attempts.
+- Every node still fetches the whole filter from three.
