@@ -4,13 +4,13 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Asks Linux for just the part of a file that is about to be read. Left to guess, it takes a column's chunk for the start of a stream,
@@ -36,7 +36,8 @@ final class ExactReadAhead {
     void noteRead(long nanos) {
         if (nanos > SLOW_READ_NANOS) {
             long now = System.nanoTime();
-            slowUntil.updateAndGet(until -> now + Math.min(MEMORY_NANOS, Math.max(until - now, -FORGIVEN_NANOS) + TIMES_THE_WAIT * nanos));
+            slowUntil.updateAndGet(until ->
+                    now + Math.min(MEMORY_NANOS, Math.max(until - now, -FORGIVEN_NANOS) + TIMES_THE_WAIT * nanos));
         }
     }
 

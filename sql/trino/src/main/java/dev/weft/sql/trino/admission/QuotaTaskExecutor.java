@@ -129,7 +129,7 @@ public final class QuotaTaskExecutor implements TaskExecutor {
     }
 
     /** For how long no turn has been given any bytes of a stored file. */
-    public java.time.Duration timeWithoutReads() {
+    java.time.Duration timeWithoutReads() {
         return reads.look().duration();
     }
 

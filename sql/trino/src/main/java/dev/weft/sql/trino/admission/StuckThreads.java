@@ -1,8 +1,7 @@
-package dev.weft.sql.trino.nodes;
+package dev.weft.sql.trino.admission;
 
 import com.google.inject.Inject;
 import dev.weft.cluster.health.Ailment;
-import dev.weft.sql.trino.admission.QuotaTaskExecutor;
 import io.airlift.units.Duration;
 import io.trino.execution.TaskManagerConfig;
 import java.util.Optional;
