@@ -61,7 +61,8 @@ import java.util.stream.Stream;
 
 /** What Trino asks of the catalog to plan a query. {@link DefiningMetadata} and {@link WeftMetadata} add what changes it. */
 abstract class ReadMetadata implements ConnectorMetadata {
-    private static final int RANGES_PER_COLUMN_MAX = 1000;
+    /** More keys become one range, which for scattered keys is the whole table. They are in the plan anyway, so keeping them costs little. */
+    private static final int RANGES_PER_COLUMN_MAX = 100_000;
 
     final ConnectorScope scope;
     final NameResolver nameResolver;
