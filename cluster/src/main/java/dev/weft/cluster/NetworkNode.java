@@ -102,8 +102,6 @@ final class NetworkNode implements ClusterNode {
                                 identity.nodeId(),
                                 onlooker::lastSeen)
                         .serve(rpc);
-                // Every statement in the cluster waits for these.
-                rpc.serveUrgently(WitnessSeat.PROMISE, WitnessSeat.RECORD, Onlooker.SUMMON);
                 joiner.join(remote, onlooker::testify);
                 workerLiveness = Optional.of(new WorkerLiveness(remote, clock()));
                 liveness = workerLiveness.get();
@@ -155,8 +153,6 @@ final class NetworkNode implements ClusterNode {
         links.listen(
                 location.listenOn(location.address().raftPort()),
                 Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
-        SocketRpc toWitnesses = new SocketRpc(handshake, Address::rpcPort);
-        parts.register(toWitnesses::close);
         RaftCatalog replicated = new RaftCatalog(
                 directory,
                 location.address(),
@@ -164,7 +160,7 @@ final class NetworkNode implements ClusterNode {
                 identity::clusterId,
                 founding::obstacle,
                 gatewayLinks.apply(links),
-                gatewayLinks.apply(toWitnesses),
+                gatewayLinks.apply(rpc),
                 listenerThread("catalog-listeners"));
         parts.register(replicated::close);
         // Fall silent before the replica stops, as a killed process does, rather than answer from a closing one.

@@ -16,9 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 
 /** A listening port. Each connection has a thread, which authenticates it and then answers one frame at a time. */
@@ -34,7 +31,6 @@ final class Acceptor implements AutoCloseable {
     private final ServerSocketChannel port;
     private final Handshake handshake;
     private final UnaryOperator<RpcFrame> answer;
-    private final Predicate<String> isUrgent;
     private final Consumer<String> onLastDisconnect;
     private final Set<SocketChannel> open = ConcurrentHashMap.newKeySet();
     private final Multiset<String> callers = ConcurrentHashMultiset.create();
@@ -45,12 +41,10 @@ final class Acceptor implements AutoCloseable {
             Handshake handshake,
             ThreadFactory threads,
             UnaryOperator<RpcFrame> answer,
-            Predicate<String> isUrgent,
             Consumer<String> onLastDisconnect) {
         this.port = bind(address);
         this.handshake = handshake;
         this.answer = answer;
-        this.isUrgent = isUrgent;
         this.onLastDisconnect = onLastDisconnect;
         this.accepting = Thread.ofPlatform()
                 .daemon()
@@ -98,47 +92,23 @@ final class Acceptor implements AutoCloseable {
             PeerConnection peerConnection = handshake.accept(channel);
             caller = peerConnection.peerId();
             callers.add(caller);
-            RpcFrame request = next(peerConnection);
             while (true) {
-                request = isUrgent.test(request.name())
-                        ? answerWhileUrgent(peerConnection, request)
-                        : answerAndRead(peerConnection, request);
+                RpcFrame request;
+                try (ChannelDeadline _ = ChannelDeadline.closing(channel, SILENCE_MAX)) {
+                    request = RpcFrame.readFrom(peerConnection);
+                }
+                RpcFrame response = answer.apply(request);
+                try (ChannelDeadline _ = ChannelDeadline.closing(channel, SILENCE_MAX)) {
+                    response.writeTo(peerConnection);
+                }
             }
-        } catch (IOException | ExecutionException | InterruptedException e) {
+        } catch (IOException e) {
             log.debug("A connection ended: %s", e);
         } finally {
             open.remove(channel);
             if (caller != null && callers.remove(caller, 1) == 1 && port.isOpen()) {
                 onLastDisconnect.accept(caller);
             }
-        }
-    }
-
-    /** Lends the connection to a platform thread, and returns the first request that is not urgent. */
-    private RpcFrame answerWhileUrgent(PeerConnection connection, RpcFrame first)
-            throws ExecutionException, InterruptedException {
-        var loan = new FutureTask<>(() -> {
-            RpcFrame request = first;
-            while (isUrgent.test(request.name())) {
-                request = answerAndRead(connection, request);
-            }
-            return request;
-        });
-        Thread.ofPlatform().daemon().name("rpc-urgent").start(loan);
-        return loan.get();
-    }
-
-    private RpcFrame answerAndRead(PeerConnection connection, RpcFrame request) throws IOException {
-        RpcFrame response = answer.apply(request);
-        try (ChannelDeadline _ = ChannelDeadline.closing(connection, SILENCE_MAX)) {
-            response.writeTo(connection);
-        }
-        return next(connection);
-    }
-
-    private static RpcFrame next(PeerConnection connection) throws IOException {
-        try (ChannelDeadline _ = ChannelDeadline.closing(connection, SILENCE_MAX)) {
-            return RpcFrame.readFrom(connection);
         }
     }
 

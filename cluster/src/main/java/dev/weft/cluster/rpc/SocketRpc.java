@@ -13,8 +13,6 @@ import java.net.UnknownHostException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -30,7 +28,6 @@ public final class SocketRpc implements Rpc, AutoCloseable {
     private final Dispatcher dispatcher = new Dispatcher();
     private final ConnectionPool pool = new ConnectionPool(Clock.SYSTEM);
     private final Listeners<String> disconnects = new Listeners<>();
-    private final Set<String> urgent = ConcurrentHashMap.newKeySet();
     private final BackgroundLoop expiry;
     private volatile Acceptor acceptor;
     private volatile boolean closed;
@@ -45,17 +42,7 @@ public final class SocketRpc implements Rpc, AutoCloseable {
 
     /** Starts to serve, with a thread from the factory for each connection. */
     public void listen(InetSocketAddress address, ThreadFactory threads) {
-        acceptor = new Acceptor(address, handshake, threads, dispatcher::answer, urgent::contains, disconnects::tell);
-    }
-
-    /**
-     * Has a platform thread serve a connection for as long as it carries only these calls. A small node has one carrier for all its
-     * virtual threads, and they take turns without preemption. The callers need a {@code SocketRpc} for these calls alone.
-     */
-    public void serveUrgently(Endpoint<?, ?>... endpoints) {
-        for (Endpoint<?, ?> endpoint : endpoints) {
-            urgent.add(endpoint.name());
-        }
+        acceptor = new Acceptor(address, handshake, threads, dispatcher::answer, disconnects::tell);
     }
 
     /**

@@ -53,19 +53,6 @@ final class SocketRpcTest {
     }
 
     @Test
-    void onlyUrgentCallsLeaveTheVirtualThreadsThoughTheyShareAConnection() {
-        var urgent = new Endpoint<>("urgent", Void.class, Boolean.class);
-        var ordinary = new Endpoint<>("ordinary", Void.class, Boolean.class);
-        server.handle(urgent, _ -> Thread.currentThread().isVirtual());
-        server.handle(ordinary, _ -> Thread.currentThread().isVirtual());
-        server.serveUrgently(urgent);
-
-        assertThat(List.of(urgent, urgent, ordinary, urgent, ordinary))
-                .map(endpoint -> client.call(peer, endpoint, null, LONG))
-                .containsExactly(false, false, true, false, true);
-    }
-
-    @Test
     void silentStrangersAreFewAndKeepNoPeerOut() throws IOException {
         List<Socket> strangers = new ArrayList<>();
         try {

@@ -40,7 +40,7 @@ public final class WitnessSeat {
             new Endpoint<>("witness.catch-up", CatchingUp.class, Boolean.class);
 
     /** Returns what the witness remembered before. A promise of term 0 only looks. */
-    public static final Endpoint<Promise, Reply> PROMISE = new Endpoint<>("witness.promise", Promise.class, Reply.class);
+    static final Endpoint<Promise, Reply> PROMISE = new Endpoint<>("witness.promise", Promise.class, Reply.class);
 
     /** Returns what the witness remembers afterwards. */
     public static final Endpoint<Showing, Reply> RECORD = new Endpoint<>("witness.record", Showing.class, Reply.class);
