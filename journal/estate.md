@@ -105,3 +105,37 @@ At first one read of 20 ms turned them on, which happened in two runs of three. 
 - A read still waits for a change that no majority of witnesses can have confirmed yet. Sparing it that would take lookups out of the saves altogether, but changes the argument about resumed leaders.
 - A job that has decided to leave a sick node does so at its next commit, even if the node is well by then. That was so in three of the five attempts.
 - Every node still fetches the whole filter from three.
+
+## Analysts and writers
+
+These are from the first half hour of the first run on 100 machines, which had none of the changes below. **None of them has been measured there since.** Times are medians in seconds, and each column is one stretch of that run.
+
+| | The first minutes of the source's scan | Its join, which kept failing | Six minutes of iterating, with saves and a kill |
+|---|--:|--:|--:|
+| An append of 200 rows | 10.5, and a third refused | Two thirds refused | 0.23, and 15 of 360 refused |
+| An hour's shipments, joined | 5.9 | 29 | 1.3 |
+| 1,000 corrections | 58 | 54 | 13 |
+| A lookup, and its p99 | 0.08, 2.8 | 0.07, 0.9 | 0.02, 3.5 |
+
+No answer of the first 11,997 was wrong.
+
+**Appends** were created in the engine up to 14 s after they had arrived, and then ran in 0.4 s. [They waited behind the pace](bugs/appends-were-refused-beside-a-job.md), which was at its slowest since [clients paid for the scan](bugs/clients-paid-for-the-sources-scan.md).
+We first thought that the quota should lapse while a job waits for its source, since one worker was then 85% idle. But we never saw that this worker was in debt, and one of a hundred sets the pace. So that was not built.
+Nor was a pace that weighs each node's debt by the share of statements that go to it. That is the next thing to try, if joins still wait.
+
+**A correction** must read the row group of each of its rows, with all columns. By arithmetic that is 1,000 times 15 MB, or 3 s of every disk at 48 MB/s. Beside the scan it shares those disks, and a node in debt gives it a twentieth of its core.
+Reading less would take shorter pages with an index of their places, which our files lack. We did not change that.
+
+We did find a cliff just beyond the benchmark: a list of 1,001 keys became one range, which is the whole table. The limit is now 100,000. In `ManyKeysTest`, 3,000 keys leave the file between them unread. We did not time the planning of such long lists, and a join's keys still become one range beyond 1,000.
+
+**Lookups.** Their worst seconds came in bunches of five to eight, during saves. A snapshot waits for any commit that a follower has synced, and that waits for three witnesses' disks. With an append each second, one is nearly always under way.
+In the scan, even the fastest of a burst on one cached key once took 0.37 s, which also points to the catalog and not to the file.
+
+| Option | Verdict |
+|---|---|
+| Serve witnesses' calls on platform threads, and not on a worker's one carrier | Built, and reverted ("Serve the calls to witnesses on platform threads"). The p99 was 156, 40 and 74 ms without it, and 55, 40 and 112 with it. The medians were equal |
+| Let a read pass an entry that four of five witnesses say they lack | Not built. It would free most reads from slow syncs, but changes the proof for resumed leaders, and needs the simulation and a second reader |
+| Fetch only a bucket's pages, and not its megabyte | Not built. The gateways cache 250 MB of some 380, and the median is already 20 ms |
+
+The trial had three dedicated gateways, and three workers on one core each of a busy Xeon (Emerald Rapids). One client looked up uneven keys for 20 s beside four large aggregations, on the two builds in turn.
+That load keeps the cores busy, but may not fill the carrier's queue as 90 peers do. Twenty aggregations overloaded both builds, and gave no figures. So the idea is unproven, not refuted.
