@@ -10,7 +10,7 @@ public record HostModule() implements Module {
     public void configure(Binder binder) {
         binder.bind(PlanningThreads.class);
         binder.bind(TaskCalls.class);
-        binder.bind(Patience.class);
+        binder.bind(NodePatience.class);
         binder.bind(MemoryCalls.class).in(Singleton.class);
         binder.bind(LocalTaskHost.class);
         binder.bind(TaskHosts.class);

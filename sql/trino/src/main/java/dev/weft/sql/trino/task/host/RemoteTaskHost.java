@@ -10,7 +10,7 @@ import io.trino.operator.PageTooLargeException;
 import io.trino.server.TaskUpdateRequest;
 
 /** The tasks of another node, reached through its {@link TaskService}. */
-record RemoteTaskHost(TaskRpc rpc, TaskCalls calls, TaskCalls.Boot self, Patience patience) implements TaskHost {
+record RemoteTaskHost(TaskRpc rpc, TaskCalls calls, TaskCalls.Boot self, NodePatience patience) implements TaskHost {
     @Override
     public TaskStatus update(TaskId task, TaskUpdateRequest update) {
         RpcMessage<TaskCalls.Update> request = new RpcMessage<>(

@@ -17,11 +17,11 @@ public final class TaskHosts {
     private final Membership membership;
     private final LocalTaskHost local;
     private final TaskCalls taskCalls;
-    private final Patience patience;
+    private final NodePatience patience;
     private final Map<Address, TaskHost> others = new ConcurrentHashMap<>();
 
     @Inject
-    TaskHosts(ClusterNode node, LocalTaskHost local, TaskCalls taskCalls, Patience patience) {
+    TaskHosts(ClusterNode node, LocalTaskHost local, TaskCalls taskCalls, NodePatience patience) {
         this.patience = patience;
         this.self = TaskCalls.Boot.of(node);
         this.rpc = node.rpc();

@@ -64,7 +64,7 @@ final class TaskRpc {
     }
 
     /**
-     * @param attempt how often the statement has been restarted, or its {@link Patience}. Each time it gets more patient, so that it still ends
+     * @param attempt how often the statement has been restarted, or its {@link NodePatience}. Each time it gets more patient, so that it still ends
      *     on a cluster where every node is slow
      * @throws TrinoTransportException if the node cannot be reached
      */

@@ -16,7 +16,7 @@ public final class TaskService {
     private final MemoryCalls memoryCalls;
     private final PlanningThreads heavy;
     private final OrphanedTaskReaper orphanedTaskReaper;
-    private final Patience patience;
+    private final NodePatience patience;
 
     @Inject
     TaskService(
@@ -25,7 +25,7 @@ public final class TaskService {
             MemoryCalls memoryCalls,
             PlanningThreads heavy,
             OrphanedTaskReaper orphanedTaskReaper,
-            Patience patience) {
+            NodePatience patience) {
         this.patience = patience;
         this.orphanedTaskReaper = orphanedTaskReaper;
         this.host = host;

@@ -9,7 +9,7 @@ import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.trino.admission.Pace;
 import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.nodes.LiveNodes;
-import dev.weft.sql.trino.task.host.Patience;
+import dev.weft.sql.trino.task.host.NodePatience;
 import dev.weft.sql.trino.task.host.TaskHosts;
 import dev.weft.sql.trino.task.host.TaskLocations;
 import io.airlift.concurrent.BoundedExecutor;
@@ -52,7 +52,7 @@ public final class RunningTasks implements RemoteTaskFactory {
     private final TaskHosts hosts;
     private final DynamicFilterService filters;
     private final Pace pace;
-    private final Patience patience;
+    private final NodePatience patience;
     private final Map<RemoteTask, Start> tasks = new ConcurrentHashMap<>();
     private final Executor listeners = new BoundedExecutor(
             Executors.newCachedThreadPool(
@@ -62,7 +62,7 @@ public final class RunningTasks implements RemoteTaskFactory {
     private record Start(InternalNode node, Optional<String> bootId, long nanos, boolean ofSystem) {}
 
     @Inject
-    RunningTasks(LiveNodes nodes, TaskHosts hosts, DynamicFilterService filters, Pace pace, Patience patience) {
+    RunningTasks(LiveNodes nodes, TaskHosts hosts, DynamicFilterService filters, Pace pace, NodePatience patience) {
         this.patience = patience;
         this.nodes = nodes;
         this.hosts = hosts;

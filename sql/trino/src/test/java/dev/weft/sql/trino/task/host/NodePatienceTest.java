@@ -7,9 +7,9 @@ import io.trino.spi.QueryId;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-final class PatienceTest {
+final class NodePatienceTest {
     private Duration now = Duration.ZERO;
-    private final Patience patience = new Patience(new Ticker() {
+    private final NodePatience patience = new NodePatience(new Ticker() {
         @Override
         public long read() {
             return now.toNanos();

@@ -14,7 +14,7 @@ import java.time.Duration;
  * nodes. That lets it end on a cluster where one node or another is always silent. See journal/estate.md.
  */
 @Singleton
-public final class Patience {
+public final class NodePatience {
     /** A scan has more to lose than a statement, and no client waits for it. */
     private static final int RESTARTS_OF_A_LOSS = 4;
 
@@ -25,11 +25,11 @@ public final class Patience {
     private final Cache<QueryId, Integer> granted;
 
     @Inject
-    Patience() {
+    NodePatience() {
         this(Ticker.systemTicker());
     }
 
-    Patience(Ticker ticker) {
+    NodePatience(Ticker ticker) {
         lost = CacheBuilder.newBuilder().ticker(ticker).expireAfterWrite(MEMORY).build();
         granted = CacheBuilder.newBuilder()
                 .ticker(ticker)
