@@ -60,14 +60,14 @@ After that fix, a job of 130 s on 350,000 shipments had its leader restarted wit
 
 ## Disks at their limit
 
-In its first half hour on 100 machines, whose disks move 48 MiB/s, the job lost its catalog, a scan and five attempts, with no fault behind any of them. **None of the cures has run on such disks yet.** They rest on that run's logs and counters, on unit tests, and on one quick disk.
+In forty minutes on 100 machines, whose disks move 48 MiB/s, the job lost its catalog, a scan and thirteen attempts, with no fault behind any of them. **None of the cures has run on such disks yet.** They rest on that run's logs and counters, on unit tests, and on one quick disk.
 
 | What was seen | Cause | Cure |
 |---|---|---|
-| "The catalog is unavailable", twice. The worst lookup took 2.9 to 6.6 s during each of four saves, and mostly under 0.8 s between | A save gives each disk two files of 200 to 260 MB, and syncs each at once. The witnesses' syncs wait behind those ten seconds, and every read of the catalog waits for the change under way. A change had 30 s for slow disks, but a read had 5 | `WriteBehind` syncs a large file in steps of about 0.2 s. A read waits up to 30 s while the leader says that witnesses answer but still sync |
+| "The catalog is unavailable", at least three times, one of which cost an attempt. The worst lookup took 2.9 to 6.6 s during each of four saves, and mostly under 0.8 s between | A save gives each disk two files of 200 to 260 MB, and syncs each at once. The witnesses' syncs wait behind those ten seconds, and every read of the catalog waits for the change under way. A change had 30 s for slow disks, but a read had 5 | `WriteBehind` syncs a large file in steps of about 0.2 s. A read waits up to 30 s while the leader says that witnesses answer but still sync |
 | The scan began again after that | Probably its first piece could not be recorded, and went with its lease | The record is tried for as long as an outage counts as short |
 | Nine nodes were "stuck" for a second, ten seconds into the second stage | Probably the stage's filter: all nodes fetch it from three, one thread reading and the others waiting for its lock. No dump shows it | Threads are stuck only if no piece of a file has reached any of them for 10 s. The wait for a filter frees the engine's thread |
-| "Its disk reads slowly" (56 to 398 ms) or "syncs slowly" (4 to 12 s), during repairs and third copies. This cost the five attempts | A probe was excused only by arrears, which build up above 50 MB/s. Readers wait for the disk, so at 48 MiB/s there are hardly any. Written bytes were counted as they arrived, long before their sync | A disk that has lately moved 25 MB/s is excused probes of up to 2 s. A sick disk that still moves so much is then not found |
+| "Its disk reads slowly" (26 to 398 ms) or "syncs slowly" (4 to 12 s), during repairs and third copies. This cost twelve attempts | A probe was excused only by arrears, which build up above 50 MB/s. Readers wait for the disk, so at 48 MiB/s there are hardly any. Written bytes were counted as they arrived, long before their sync | A disk that has lately moved 25 MB/s is excused probes of up to 2 s. A sick disk that still moves so much is then not found |
 | "Has not returned in 1459 s" | Trino counts from the clock's zero until a node has first answered | That logger is off |
 
 We first blamed the scan's reads for the witnesses' syncs. The times of the tiles' files showed that it was the saves. The guest's own counters show no queue at all (1.1 ms a read), so its depth is inferred from the probes: up to 12 s behind writes, and 0.4 s behind reads.
@@ -103,7 +103,7 @@ At first one read of 20 ms turned them on, which happened in two runs of three. 
 ### Left
 
 - A read still waits for a change that no majority of witnesses can have confirmed yet. Sparing it that would take lookups out of the saves altogether, but changes the argument about resumed leaders.
-- A job that has decided to leave a sick node does so at its next commit, even if the node is well by then. That was so in three of the five attempts.
+- A job that has decided to leave a sick node does so at its next commit, even if the node is well by then. That happened at least twice.
 - Every node still fetches the whole filter from three.
 
 ## Analysts and writers
