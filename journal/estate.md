@@ -139,3 +139,48 @@ In the scan, even the fastest of a burst on one cached key once took 0.37 s, whi
 
 The trial had three dedicated gateways, and three workers on one core each of a busy Xeon (Emerald Rapids). One client looked up uneven keys for 20 s beside four large aggregations, on the two builds in turn.
 That load keeps the cores busy, but may not fill the carrier's queue as 90 peers do. Twenty aggregations overloaded both builds, and gave no figures. So the idea is unproven, not refuted.
+
+## A join that a busy node failed again and again
+
+Once the source's stages were set aside, the query that joins them failed eight times in two minutes, each time with "no answer in 1750 ms" from one of the workers, seldom the same. The ninth try got through by luck, in 55 s.
+In those minutes four workers were also judged down, for 0.2 to 3.4 s.
+
+### Why a worker was silent
+
+We came too late to watch it, so the cause is inferred from counters.
+
+| Guess | What we found |
+|---|---|
+| Collections of a full heap | No. Two of the failed nodes had collected for 11.5 s in twelve minutes, with 7 and 10 full collections of half a second |
+| Page faults on a saturated disk | Hardly. One had 4,597 major faults in all, but only a handful on the threads that carry calls |
+| The one thread that carries all calls starves | Yes. It waited for the core four to eight times as long as it ran, beside compilers and queries, with a tenth of the machine's time stolen |
+| The pings themselves | Very likely. Two failed nodes had accepted 8,120 and 7,025 connections, of which 1,025 and 892 were reset. Two others had accepted 2,506 and 3,667, with 164 and 292 |
+
+A read of pages waits a second for news, and is overdue after 1.5 s. Each overdue call then pinged for itself, and since the pooled connections were all in use, over a new one, whose handshake passes the carrier's queue several times.
+So a node that was half a second late got hundreds of handshakes from its hundred readers. Each ping that timed out closed that peer's idle connections too. Answers to the caller's other calls did not count.
+
+A client's statement would have got more patient with each restart. A scan is begun anew instead, so it always had five seconds, and it failed the moment that any node was judged down. It is cut into pieces of four seconds or more by an estimate, and the join kept none.
+
+### What changed
+
+| Change | What it gains by itself | Cost |
+|---|---|---|
+| Overdue calls to a node share one ping, and any answer from it is a sign of life | 20 overdue calls make one ping. Not measured on many machines | None |
+| A node that takes connections, and whose heartbeats arrive, gets 30 s more | A busy node fails no query. A cut link takes no connection, and a paused node sends no heartbeat, so both still cost five seconds | A node whose calls are stuck for good is found after 35 s |
+| After a gateway has lost one scan to a node, its scans wait 19 s for a silent one, and after two 33 s, whatever the judge says. It forgets in half an hour | See below | A second silent node in that time holds a scan up for so long. A killed one is still noticed at once, by its closed port |
+| The steps after a scan's query outwait ten seconds of "down" | Seen only in a unit test | Those ten seconds, if the node stays silent |
+
+Four workers of one thread were paused in turn, for 7 s in every 11, under a source of one query that cannot be cut. Before, eleven tries of eleven failed in two minutes. Now the first fails, and the second ends after 49 s, through four pauses. Each ran once.
+A source of five seconds got through between two pauses even before, so our first trial showed nothing.
+
+A fixed, long patience for all scans was the alternative. It would make every first silent node cost that long, and we expect most silent nodes to be lost ones.
+Not done: smaller pieces for the join, and fewer calls in an exchange between all nodes.
+
+## The leader's announced restart
+
+**`weft away` failed by the handover that it had caused.** A new leader reads every manifest before it knows the state of the files, which took about ten seconds, and `system.nodes` waited for eight.
+It now waits for a minute while the leader says that it is counting, and the command outwaits an outage of ten. Null columns would be quicker, but a script that sums `missing_copies` would take them for none missing. The old leader's last status would be as misleading after a while.
+The count still reads one manifest at a time, so on 400 nodes it may take longer than that minute.
+
+**Two lookups went to the gateway that was away,** 17 s after its announcement. A save had stalled the catalog for three seconds, and `/ready` reads the catalog. We infer that the probes of all gateways timed out, on which the client stays with the gateway that it has.
+A gateway that knows a leader now gives its last answer once the read has taken half a second. With all witnesses paused, `/ready` took 0.5 s once and then 0.05 s, where it had timed out after 2 s. With the other gateways paused, it said 200 for about two seconds more, and then failed as before.
