@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sums that add in any order have the interpreter's bits, by whichever routes they come together. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -126,6 +127,23 @@ final class AnyOrderSumsTest {
 
         assertThat(rehearsal.run(ragged, -1, 1, Rehearsal.joining(5, ragged, linedUp)))
                 .isEqualTo(rehearsal.expected(-1));
+    }
+
+    @ParameterizedTest(name = "place {0}")
+    @ValueSource(ints = {0, 5, 11})
+    void whenASpareTakesAllOfANodesTilesAndThatLaterGetsOthers(int slow) throws IOException {
+        Program program = network(List.of(800, 800, 800), Activation.RELU, NetworkDesign.PLAIN, 130);
+        Layout planned = layout(program, 12, 4, LinkCosts.NETWORK);
+        int block = planned.grain().tile();
+        Layout first = planned.withMachines(IntStream.range(0, 12).boxed().toList()).withHomes(LinedUpGrids.of(ArithmeticProfile.of(program), 12, block).orElseThrow().homes(0, block));
+        Layout relieved = TileRebalancer.handedOver(first, slow, 12);
+        assertThat(first.hasTiles(slow)).isTrue();
+        assertThat(tasks(program, relieved)).noneMatch(task -> task.node() == slow && task.flops() > 0);
+        Rehearsal rehearsal = new Rehearsal(program, 11);
+        rehearsal.dealAtRandom(13, new Random(slow));
+        rehearsal.predictMeanwhile(65, List.of(first));
+
+        assertThat(rehearsal.run(first, -1, 1, Rehearsal.joining(5, first, relieved), new Retiling(9, TileRebalancer.exchanged(relieved, slow, 2)))).isEqualTo(rehearsal.expected(-1));
     }
 
     /** All that may befall a large job, while its turns change and held-out rows are scored beside it. */

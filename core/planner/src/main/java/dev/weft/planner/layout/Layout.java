@@ -79,6 +79,10 @@ public record Layout(
         return homes.stream().anyMatch(Home::linedUp);
     }
 
+    public boolean hasTiles(int node) {
+        return homes.stream().flatMap(home -> home.tiles.stream()).anyMatch(tile -> tile.node() == node);
+    }
+
     public Layout withHomes(List<Home> others) {
         return new Layout(
                 strategy,

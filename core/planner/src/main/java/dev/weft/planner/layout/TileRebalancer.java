@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -98,13 +99,28 @@ public final class TileRebalancer {
 
     /** Gives each of two nodes the tiles of the other. */
     public static Layout exchanged(Layout layout, int one, int other) {
+        return renumbered(layout, node -> node == one ? other : node == other ? one : node);
+    }
+
+    /** Gives a machine a new last place, and all of a node's tiles. The layout must have no replicas. */
+    public static Layout handedOver(Layout layout, int node, int machine) {
+        List<Integer> machines = new ArrayList<>(layout.machines());
+        machines.add(machine);
+        return exchanged(layout.withMachines(machines), node, layout.nodeCount());
+    }
+
+    /** Closes the places that have no tiles. The layout must have no replicas. */
+    public static Layout withoutIdle(Layout layout) {
+        List<Integer> kept = IntStream.range(0, layout.nodeCount()).filter(layout::hasTiles).boxed().toList();
+        return renumbered(layout, kept::indexOf).withMachines(kept.stream().map(layout.machines()::get).toList());
+    }
+
+    private static Layout renumbered(Layout layout, IntUnaryOperator places) {
         return layout.withHomes(layout.homes().stream()
                 .map(home -> new Layout.Home(
                         home.slot(),
                         home.tiles().stream()
-                                .map(tile -> new Tile(
-                                        tile.rect(),
-                                        tile.node() == one ? other : tile.node() == other ? one : tile.node()))
+                                .map(tile -> new Tile(tile.rect(), places.applyAsInt(tile.node())))
                                 .toList(),
                         home.linedUp()))
                 .toList());

@@ -17,7 +17,11 @@ final class RecordedSpeeds {
     private static final double COLUMN_SECONDS_DEFAULT = 0.25;
 
     /** How many times as long as on the mean machine some work takes. */
-    record Slowdown(double arithmetic, double links) {}
+    record Slowdown(double arithmetic, double links) {
+        Slowdown times(Slowdown other) {
+            return new Slowdown(arithmetic * other.arithmetic, links * other.links);
+        }
+    }
 
     private final List<Slowdown[]> machines = new ArrayList<>();
     private double columnSeconds = COLUMN_SECONDS_DEFAULT;
@@ -37,7 +41,7 @@ final class RecordedSpeeds {
                 machine, at -> new Slowdown(machine[at].arithmetic / arithmetic, machine[at].links / links)));
     }
 
-    private static Slowdown parse(String entry) {
+    static Slowdown parse(String entry) {
         String[] speeds = entry.split("/");
         return new Slowdown(1 / Double.parseDouble(speeds[0]), 1 / Double.parseDouble(speeds[speeds.length - 1]));
     }

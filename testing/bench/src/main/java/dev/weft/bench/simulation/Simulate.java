@@ -124,8 +124,15 @@ public final class Simulate implements Runnable {
     @CommandLine.Option(
             names = "--speeds",
             description =
-                    "A file of recorded speeds, or one of one-core, four-cores, busy-hosts and equal (default: the record for nodes of that many cores).")
+                    "A file of recorded speeds, or one of one-core, four-cores, busy-hosts, analysts and equal (default: the record for nodes of that many cores).")
     String speeds;
+
+    @CommandLine.Option(
+            names = "--slow-nodes",
+            split = ",",
+            description =
+                    "Nodes of wide layers that turn slow for good once the job is planned. Each is its speed in arithmetic and in its links, such as 0.9/0.33.")
+    List<String> slowNodes = List.of();
 
     /**
      * Fixed shares gain nothing but a baseline. It is off because real jobs shift tiles; turn it on to see what
@@ -182,6 +189,7 @@ public final class Simulate implements Runnable {
                         new RecordedSpeeds(recorded()),
                         !fixedShares,
                         seed)
+                .slowing(slowNodes.stream().map(RecordedSpeeds::parse).toList())
                 .run(iterations);
     }
 

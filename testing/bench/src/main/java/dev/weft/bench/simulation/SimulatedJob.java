@@ -25,6 +25,7 @@ import dev.weft.training.job.layout.IterationLog;
 import dev.weft.training.job.layout.IterationTime;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.layout.NodeProfile;
+import dev.weft.training.job.layout.Reseating;
 import dev.weft.training.job.layout.SpeedObservations;
 import dev.weft.training.job.layout.TurnDealer;
 import dev.weft.training.job.protocol.AttemptAssignment;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.DoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,13 +57,16 @@ final class SimulatedJob {
     private final EventQueue time = new EventQueue();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Machine machine;
+    private final SimulatedNode.World world;
+    private final List<DoubleFunction<RecordedSpeeds.Slowdown>> slowdowns;
+    private final Reseating reseating;
     private final Frame steady;
     private final Optional<Balancer> balancer;
     private final SpeedObservations observations;
     private final IterationLog log;
     private final TurnDealer dealer = new TurnDealer();
     private final GrantPolicy grants;
-    private final Map<Long, Integer> finishers = new HashMap<>();
+    private final Map<Long, Integer> unfinished = new HashMap<>();
 
     private FrameScheduler scheduler;
     private List<PricedFlow> flows;
@@ -89,7 +94,7 @@ final class SimulatedJob {
         this.machine = machine;
         LinkCosts links = network.costs(machine.flops() / 1e9);
         RandomGenerator random = new SplittableRandom(seed);
-        var slowdowns = Stream.generate(() -> speeds.draw(random)).limit(count).toList();
+        this.slowdowns = Stream.generate(() -> speeds.draw(random)).limit(count).toList();
         List<Machine> machines = slowdowns.stream()
                 .map(slowdown -> new Machine(
                         machine.flops()
@@ -100,22 +105,9 @@ final class SimulatedJob {
                 .toList();
 
         Plan plan = Planner.plan(program, geometry, machines, links);
-        var world = new SimulatedNode.World(time, nodes, machine, network, random);
-        List<NodeProcessId> workers = new ArrayList<>();
-        List<AttemptAssignment.AssignedNode> assigned = new ArrayList<>();
-        for (int index : plan.layout().machines()) {
-            int place = nodes.size();
-            nodes.add(new SimulatedNode(world, slowdowns.get(index), iteration -> finished(place, iteration)));
-            workers.add(new NodeProcessId(String.valueOf(place), "", ""));
-            assigned.add(new AttemptAssignment.AssignedNode(new Peer.Named("", null), 0));
-        }
-        var assignment = new NodeAssignment(
-                plan,
-                machines,
-                links,
-                workers,
-                assigned,
-                ArithmeticProfile.of(program).stateBytes());
+        this.world = new SimulatedNode.World(time, nodes, machine, network, random);
+        this.reseating = new Reseating(program, geometry, machines, links);
+        NodeAssignment assignment = seat(plan);
 
         this.steady = Planner.steadyIteration(program);
         this.balancer = Optional.of(new Balancer(program, geometry)).filter(_ -> shifting);
@@ -129,6 +121,30 @@ final class SimulatedJob {
                 plan.layout().slack(),
                 _ -> Double.POSITIVE_INFINITY,
                 0);
+    }
+
+    /** Starts a node for each of a plan's places that has none yet. */
+    private NodeAssignment seat(Plan plan) {
+        int count = plan.layout().nodeCount();
+        for (int index : plan.layout().machines().subList(nodes.size(), count)) {
+            int place = nodes.size();
+            nodes.add(new SimulatedNode(world, slowdowns.get(index), iteration -> finished(place, iteration)));
+        }
+        return new NodeAssignment(
+                plan,
+                reseating.machines(),
+                reseating.costs(),
+                IntStream.range(0, count).mapToObj(place -> new NodeProcessId(String.valueOf(place), "", "")).toList(),
+                Collections.nCopies(count, new AttemptAssignment.AssignedNode(new Peer.Named("", null), 0)),
+                ArithmeticProfile.of(reseating.program()).stateBytes());
+    }
+
+    /** Slows some nodes for good, at even distances along the pipeline. */
+    SimulatedJob slowing(List<RecordedSpeeds.Slowdown> lasting) {
+        for (int index = 0; index < lasting.size(); index++) {
+            nodes.get((index + 1) * nodes.size() / (lasting.size() + 1)).slowBy(lasting.get(index));
+        }
+        return this;
     }
 
     Outcome run(int iterations) {
@@ -161,8 +177,7 @@ final class SimulatedJob {
         RunProfile profile = nodes.get(place).profile();
         report(place, Optional.of(profile));
         log.add(place, profile).ifPresent(lately -> dealer.add(place, lately));
-        if (finishers.merge(iteration, 1, Integer::sum) == nodes.size()) {
-
+        if (unfinished.merge(iteration, -1, Integer::sum) == 0) {
             grants.finished(iteration, time.millis());
         }
     }
@@ -172,7 +187,7 @@ final class SimulatedJob {
         grants.advance(last + 1, time.millis());
         if (grants.granted() > begun && begun > 0) {
             balancer.filter(due -> due.isDue(time.millis()))
-                    .flatMap(this::newShares)
+                    .flatMap(due -> relief(due).or(() -> newShares(due)))
                     .ifPresent(this::shiftTo);
             dealer.deal(observations.assignment().plan()).ifPresent(weights -> {
                 scheduler.deal(weights);
@@ -183,6 +198,15 @@ final class SimulatedJob {
         while (begun < grants.granted()) {
             begin(++begun, flows);
         }
+    }
+
+    private Optional<NodeAssignment> relief(Balancer due) {
+        NodeAssignment present = observations.assignment();
+        List<Double> spares = reseating.sparesOf(present.plan().layout()).stream()
+                .map(spare -> reseating.machines().get(spare).flops() / machine.flops())
+                .toList();
+        return due.relieve(present, () -> Hindsight.of(log.times(), nodes.size()), spares,
+                slow -> reseating.relieved(present.plan().layout(), slow).map(this::seat), Double.MAX_VALUE, time.millis());
     }
 
     private Optional<NodeAssignment> newShares(Balancer due) {
@@ -201,6 +225,7 @@ final class SimulatedJob {
 
     private void shiftTo(NodeAssignment next) {
         shifts++;
+        log.growTo(nodes.size(), begun);
         nodes.forEach(node -> node.shiftsIn(begun + 1));
         observations.retiled(next);
         FrameScheduler before = scheduler;
@@ -228,6 +253,7 @@ final class SimulatedJob {
                             byNode.get(place),
                             observations.assignment().plan().layout());
         }
+        unfinished.put(iteration, nodes.size());
         frames++;
     }
 

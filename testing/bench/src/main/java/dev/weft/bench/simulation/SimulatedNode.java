@@ -97,8 +97,7 @@ final class SimulatedNode {
 
     private final World world;
     private final EventQueue time;
-    private final DoubleFunction<RecordedSpeeds.Slowdown> slowdown;
-    private final LongConsumer finished;
+        private final LongConsumer finished;
     private final List<Core> cores;
     private final PriorityQueue<Operation> ready = new PriorityQueue<>();
     private final List<Operation> early = new ArrayList<>();
@@ -107,6 +106,7 @@ final class SimulatedNode {
     private final NavigableMap<Long, Integer> unfinished = new TreeMap<>();
     private final Map<Long, Double> batchEnteredAt = new HashMap<>();
     private final double[] seconds = new double[Activity.values().length];
+    private DoubleFunction<RecordedSpeeds.Slowdown> slowdown;
     private CriticalPath cause = CriticalPath.startingAt(0);
     private CriticalPath ended = cause;
     private final Set<Long> shiftedAt = new HashSet<>();
@@ -162,6 +162,11 @@ final class SimulatedNode {
             dispatch();
             reportFinished();
         });
+    }
+
+    void slowBy(RecordedSpeeds.Slowdown lasting) {
+        DoubleFunction<RecordedSpeeds.Slowdown> recorded = slowdown;
+        slowdown = seconds -> recorded.apply(seconds).times(lasting);
     }
 
     void shiftsIn(long iteration) {

@@ -16,11 +16,13 @@ import dev.weft.planner.layout.TileRebalancer;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.PlanningWatchdog;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
@@ -57,14 +59,26 @@ public final class Balancer {
 
     private static final double DISTRUST_KEPT = 0.9;
 
-    /** The least share of the busiest node's time that a move of tiles must have saved in hindsight. Less than that seldom lasts. */
-    private static final double SHIFT_GAIN_MIN = 0.15;
+    /** The least share of the busiest node's time that a move of tiles must have saved in hindsight. */
+    private static final double SHIFT_GAIN_MIN = 0.03;
+
+    /** The same if a slow node only gets a thin layer, where it still holds up each micro-batch. */
+    private static final double THIN_GAIN_MIN = 0.15;
+
+    /** In hindsight, a move must have saved so many times what it costs. So a great gain is taken soon, and a small one once it has lasted. */
+    private static final double REPAID = 3;
+
+    /** A node that was relieved for its slowness relieves no other for this long. */
+    private static final long PARKED_MILLIS = 600_000;
 
     /** The same for shifting borders that line up, and for leaving a node out. Both give up far more. */
     private static final double DRASTIC_GAIN_MIN = 0.3;
 
     /** A whole tile passes through the slow node's links, which takes so many times as long as its processor time. */
     private static final double EXCHANGE_COST = 2;
+
+    /** A shift of borders in a crowd costs at least this share of an iteration. */
+    private static final double SHIFT_ITERATIONS = 0.5;
 
     /** With fewer nodes it is seldom another one that is slowest each time, and a move is cheap. */
     private static final int CROWD = 32;
@@ -77,9 +91,10 @@ public final class Balancer {
     private final boolean takesTurns;
 
     private long dueAt = Long.MIN_VALUE;
+    private long movedAt = Long.MIN_VALUE;
     private double distrust;
-    /** The places whose nodes have been given a thin layer for their slowness. */
-    private final Set<Integer> parked = new HashSet<>();
+    /** When each place's node was relieved for its slowness. */
+    private final Map<Integer, Long> parkedAt = new HashMap<>();
     /** The slowest node's time if the last proposal gives half of what it promised. */
     private double owedSeconds = Double.POSITIVE_INFINITY;
     /** How uneven the last search left the nodes. Where tiles are only a few blocks wide, another would do no better. */
@@ -104,7 +119,8 @@ public final class Balancer {
 
     /** Whether leaving some places' nodes out would have paid lately. */
     boolean wouldHavePaid(Hindsight hindsight, IntPredicate leftOut) {
-        return hindsight.gain(place -> leftOut.test(place) ? 0 : 1) >= DRASTIC_GAIN_MIN;
+        return hindsight.spans().stream().limit(1)
+.anyMatch(span -> span.gain(place -> leftOut.test(place) ? 0 : 1) >= DRASTIC_GAIN_MIN);
     }
 
     /** Works like the other {@code propose}, but in a crowd of nodes that take turns it heeds only slowness that has lasted. */
@@ -119,40 +135,85 @@ public final class Balancer {
             return propose(present, machines, bytesFree, secondsLeft, now);
         }
         dueAt = now + GAP_MILLIS;
-        Hindsight hindsight = past.get();
-        List<Machine> lasting = Machine.levelled(machines);
-        boolean linedUp = present.plan().layout().linedUp();
-        Optional<Proposal> exchange =
-                linedUp ? exchange(present, lasting, bytesFree, hindsight, secondsLeft) : Optional.empty();
-        if (exchange.isPresent()) {
-            return exchange;
-        }
-        double gainMin = linedUp ? DRASTIC_GAIN_MIN : SHIFT_GAIN_MIN;
-        List<TileRebalancer.Cost> before = costs(present, lasting);
-        double mean = before.stream()
-                .mapToDouble(TileRebalancer.Cost::seconds)
-                .average()
-                .orElseThrow();
-        // Planning is dear, and no layout does better than one that brings every node down to the mean.
-        if (hindsight.gain(place -> Math.min(1, mean / before.get(place).seconds())) < gainMin) {
-            return Optional.empty();
-        }
-        return propose(present, lasting, bytesFree, secondsLeft, now).filter(proposal -> {
-            List<NodeLoad> after = proposal.assignment.plan().estimate().nodes();
-            return hindsight.gain(place ->
-                            after.get(place).busySeconds() / before.get(place).seconds())
-                    >= gainMin;
-        });
+        parkedAt.values().removeIf(since -> now - since > PARKED_MILLIS);
+        List<Hindsight> spans = sinceLastMove(past.get(), now);
+        Optional<Proposal> proposal = exchange(present, Machine.levelled(machines), bytesFree, spans, secondsLeft, now)
+                .or(() -> evenedOut(present, bytesFree, spans, secondsLeft, now));
+        movedAt = proposal.isPresent() ? now : movedAt;
+        return proposal;
     }
 
-    /** Has the nodes that were busiest exchange places with the quickest of those that hold only a thin layer. All borders stay. */
+    /**
+     * Lets spares take the tiles of nodes that stay slow, if that would have paid. All borders stay. A node cannot leave an attempt, so the slow
+     * ones keep their places, with nothing to do.
+     *
+     * @param spares their speeds as shares of the usual one, the fastest first
+     * @param seating gives each of some places' tiles to a spare, if it can
+     */
+    public Optional<NodeAssignment> relieve(
+            NodeAssignment present, Supplier<Hindsight> past, List<Double> spares, Function<List<Integer>, Optional<NodeAssignment>> seating, double secondsLeft, long now) {
+        if (spares.isEmpty() || !needsHindsight(present) || !present.plan().layout().linedUp()) {
+            return Optional.empty();
+        }
+        List<Integer> slow = worthRelieving(present, sinceLastMove(past.get(), now), _ -> true, spares, SHIFT_GAIN_MIN, secondsLeft);
+        Optional<NodeAssignment> next = slow.isEmpty() ? Optional.empty() : seating.apply(slow);
+        if (next.isPresent()) {
+            slow.forEach(place -> parkedAt.put(place, now));
+            movedAt = now;
+        }
+        return next;
+    }
+
+    /** The last move may be granted and not yet made, and what came before it says nothing of the present shares. */
+    private List<Hindsight> sinceLastMove(Hindsight past, long now) {
+        return past.spans().stream().filter(span -> now - 1e3 * span.seconds() >= movedAt).toList();
+    }
+
+    private static boolean repays(double gain, Hindsight span, double secondsLeft, double costSeconds) {
+        return gain * Math.min(secondsLeft, span.seconds() / REPAID) >= costSeconds;
+    }
+
+    /** The busiest places, of those that may be relieved, as far as that would have repaid moving their tiles. The relievers' speeds are shares of the usual one. */
+    private static List<Integer> worthRelieving(
+            NodeAssignment present, List<Hindsight> spans, IntPredicate eligible, List<Double> relievers, double gainMin, double secondsLeft) {
+        for (Hindsight span : spans) {
+            List<Integer> slow = new ArrayList<>();
+            double gain = 0;
+            Hindsight rest = span;
+            for (int place : span.busiestFirst().stream().filter(eligible::test).limit(relievers.size()).toList()) {
+                double factor = span.usualOver(place) / relievers.get(slow.size());
+IntToDoubleFunction relief = other -> other == place ? factor : 1;
+double more = rest.gain(relief);
+                if (more < SHIFT_GAIN_MIN) {
+                    break;
+                }
+                gain += (1 - gain) * more;
+                rest = rest.times(relief);
+                slow.add(place);
+            }
+            if (gain >= gainMin && repays(gain, span, secondsLeft, handOverSeconds(present, slow.getFirst()))) {
+                return slow;
+            }
+        }
+        return List.of();
+    }
+
+    private static double handOverSeconds(NodeAssignment present, int place) {
+        double flops = present.costs().flopsPerByte() / 2 * present.stateBytesPerNode();
+        return PLANNING_SECONDS + EXCHANGE_COST * flops / present.machine(place).totalFlops();
+    }
+
+    /**
+     * Has the nodes that were busiest exchange places with those that have long had no tiles, or else with the quickest of those that hold only a
+     * thin layer. All borders stay.
+     */
     private Optional<Proposal> exchange(
-            NodeAssignment present,
-            List<Machine> machines,
-            List<Long> bytesFree,
-            Hindsight hindsight,
-            double secondsLeft) {
+            NodeAssignment present, List<Machine> machines, List<Long> bytesFree, List<Hindsight> spans, double secondsLeft, long now) {
         Layout layout = present.plan().layout();
+        if (!layout.linedUp() || spans.isEmpty()) {
+            return Optional.empty();
+        }
+        parkedAt.values().removeIf(since -> now - since > PARKED_MILLIS);
         List<NodeLoad> loads = present.plan().estimate().nodes();
         IntToDoubleFunction speed =
                 place -> machines.get(layout.machines().get(place)).flops();
@@ -160,31 +221,19 @@ public final class Balancer {
                 loads.stream().mapToDouble(NodeLoad::flops).average().orElseThrow();
         double usualSpeed =
                 IntStream.range(0, loads.size()).mapToDouble(speed).sorted().toArray()[loads.size() / 2];
-        List<Integer> light = IntStream.range(0, loads.size())
-                .filter(place -> loads.get(place).flops() < usualFlops / 2)
-                .boxed()
+        IntPredicate light = place -> loads.get(place).flops() < usualFlops / 2;
+        List<Integer> rested = spans.getLast().busiestFirst().reversed().stream()
+                .filter(place -> !parkedAt.containsKey(place))
                 .toList();
-        List<Integer> busiest = hindsight.busiestFirst();
-        List<Integer> relievers = busiest.reversed().stream()
-                .filter(place ->
-                        light.contains(place) && speed.applyAsDouble(place) >= usualSpeed && !parked.contains(place))
-                .toList();
-        List<Integer> slow = new ArrayList<>();
-        double gain = 0;
-        Hindsight rest = hindsight;
-        for (int place : busiest.stream()
-                .filter(place -> !light.contains(place))
-                .limit(relievers.size())
-                .toList()) {
-            double more = rest.gain(other -> other == place ? 0 : 1);
-            if (more < SHIFT_GAIN_MIN / 4) {
-                break;
-            }
-            gain += (1 - gain) * more;
-            rest = rest.without(place);
-            slow.add(place);
-        }
-        if (gain < SHIFT_GAIN_MIN) {
+        List<Integer> idle = rested.stream().filter(place -> !layout.hasTiles(place)).toList();
+        List<Integer> relievers = idle.isEmpty()
+                ? rested.stream().filter(place -> light.test(place) && speed.applyAsDouble(place) >= usualSpeed).toList()
+                : idle;
+        List<Double> usual = Collections.nCopies(relievers.size(), 1.0);
+        List<Integer> slow = idle.isEmpty()
+                ? worthRelieving(present, spans.subList(0, 1), light.negate(), usual, THIN_GAIN_MIN, secondsLeft)
+                : worthRelieving(present, spans, layout::hasTiles, usual, SHIFT_GAIN_MIN, secondsLeft);
+        if (slow.isEmpty()) {
             return Optional.empty();
         }
         Layout exchanged = layout;
@@ -192,17 +241,47 @@ public final class Balancer {
             exchanged = TileRebalancer.exchanged(exchanged, slow.get(index), relievers.get(index));
         }
         Plan plan = Planner.price(program, exchanged, machines, present.costs());
-        NodeAssignment next = present.with(plan, machines);
-        double cost = PLANNING_SECONDS + EXCHANGE_COST * moveSeconds(layout, next);
-        if (!hasRoomToMove(present, plan, bytesFree) || gain * Math.min(secondsLeft, 2 * hindsight.seconds()) < cost) {
+        if (!hasRoomToMove(present, plan, bytesFree)) {
             return Optional.empty();
         }
-        parked.addAll(slow);
+        slow.forEach(place -> parkedAt.put(place, now));
         return Optional.of(new Proposal(
-                next,
-                cost,
-                "nodes that stay slow take the thin layers, which would have saved %.0f%% of the last %.0f s"
-                        .formatted(100 * gain, hindsight.seconds())));
+                present.with(plan, machines),
+                handOverSeconds(present, slow.getFirst()),
+                "nodes that stay slow change places with those that have least to do"));
+    }
+
+    /** New borders for the speeds that have lasted, over the span in which those would have saved most. */
+    private Optional<Proposal> evenedOut(
+            NodeAssignment present, List<Long> bytesFree, List<Hindsight> spans, double secondsLeft, long now) {
+        double gainMin = present.plan().layout().linedUp() ? DRASTIC_GAIN_MIN : SHIFT_GAIN_MIN;
+        // Planning is dear, so it waits until evening out would have repaid the cheapest of shifts.
+        double costMin = SHIFT_ITERATIONS * present.plan().seconds();
+        Optional<Hindsight> best = spans.stream()
+                .filter(span -> span.gainOfEvening() >= gainMin && repays(span.gainOfEvening(), span, secondsLeft, costMin))
+                .max(Comparator.comparingDouble(span -> span.gainOfEvening() * span.seconds()));
+        return best.flatMap(span -> {
+            List<Machine> lasting = machinesThatTake(present, span.lasting());
+            List<TileRebalancer.Cost> before = costs(present, lasting);
+            return propose(present, lasting, bytesFree, span.seconds(), secondsLeft, now).filter(proposal -> {
+                List<NodeLoad> after = proposal.assignment.plan().estimate().nodes();
+                double gain = span.gain(place -> after.get(place).busySeconds() / before.get(place).seconds());
+                return gain >= gainMin && repays(gain, span, secondsLeft, proposal.costSeconds);
+            });
+        });
+    }
+
+    /** An assignment's machines, at the speeds at which its places take these times. */
+    private static List<Machine> machinesThatTake(NodeAssignment present, double[] seconds) {
+        List<Machine> machines = new ArrayList<>(present.machines());
+        for (int place = 0; place < seconds.length; place++) {
+            Machine machine = present.machine(place);
+            double planned = present.plan().estimate().nodes().get(place).busySeconds();
+            if (planned > 0 && seconds[place] > 0) {
+                machines.set(present.plan().layout().machines().get(place), machine.withFlops(machine.flops() * planned / seconds[place]));
+            }
+        }
+        return machines;
     }
 
     /**
@@ -213,6 +292,11 @@ public final class Balancer {
      */
     public Optional<Proposal> propose(
             NodeAssignment present, List<Machine> machines, List<Long> bytesFree, double secondsLeft, long now) {
+        return propose(present, machines, bytesFree, HORIZON_SECONDS, secondsLeft, now);
+    }
+
+    private Optional<Proposal> propose(
+            NodeAssignment present, List<Machine> machines, List<Long> bytesFree, double horizonSeconds, double secondsLeft, long now) {
         dueAt = now + GAP_MILLIS;
         List<TileRebalancer.Cost> costs = costs(present, machines);
         double slowest =
@@ -227,7 +311,7 @@ public final class Balancer {
         if (slowest < gainMin * mean) {
             return Optional.empty();
         }
-        double iterations = Math.min(secondsLeft, Math.max(HORIZON_SECONDS, 3 * slowest)) / slowest;
+        double iterations = Math.min(secondsLeft, Math.max(horizonSeconds, 3 * slowest)) / slowest;
         Optional<Proposal> best = watched(() -> candidates(present, machines, costs, slowest / mean)).stream()
                 .filter(plan -> plan.estimate().busiestSeconds() * gainMin < slowest)
                 .filter(plan -> present.canMoveTo(plan) && fits(present, plan, bytesFree, 1))

@@ -1,5 +1,7 @@
 package dev.weft.training.job.layout;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.health.Ailment;
@@ -274,10 +276,35 @@ public final class ClusterPlanner {
         return able.size() < geometryOf(model, job.terms().nodes()).nodes() ? workers : able;
     }
 
-    /**
-     * Lays out as many nodes as a {@link #larger} assignment has, with the present ones in their places. The rows of keyed tables
-     * cannot change hands within an attempt.
-     */
+    /** The rows of keyed tables cannot change hands within an attempt. */
+    private boolean canBeJoined(Model model) {
+        return model.program().keyedTables().isEmpty()
+                && Retiling.earliestJoining(nextIteration(model)) >= model.program().steadyFrom();
+    }
+
+    /** The nodes that are well and could take over a slow one's tiles, with their last known speeds as shares of the usual one. */
+    Map<NodeProcessId, Double> spares(Job job, Model model, NodeAssignment present, List<NodeProcessId> trusted, Map<String, Double> speeds) {
+        if (geometryOf(model, job.terms().nodes()).nodes() > 0 || !present.plan().layout().linedUp() || !canBeJoined(model)) {
+            return Map.of();
+        }
+        Set<String> unwell = verdicts().keySet();
+        double usual = medianFlops(speeds.values().stream());
+        return preferred(job, model, trusted, speeds).stream()
+                .filter(node -> !present.workers().contains(node) && !unwell.contains(node.id()))
+                .collect(toMap(node -> node, node -> speeds.getOrDefault(node.id(), usual) / usual));
+    }
+
+    /** Has spares join with the tiles of some places. It is empty if any of those nodes has gone meanwhile. */
+    Optional<NodeAssignment> relieved(Job job, Model model, NodeAssignment present, List<Integer> slow, Set<NodeProcessId> spares, Map<String, Double> speeds) {
+        List<Candidate> candidates = candidatesAmong(Stream.concat(present.workers().stream(), spares.stream()).toList());
+        if (candidates.size() < present.workers().size() + spares.size()) {
+            return Optional.empty();
+        }
+        Reseating reseating = reseatingOf(job, model, candidates, speeds);
+        return reseating.relieved(layoutOn(candidates, present.seating()), slow).map(plan -> seat(plan, candidates, reseating));
+    }
+
+    /** Lays out as many nodes as a {@link #larger} assignment has, with the present ones in their places. */
     Optional<NodeAssignment> enlarged(
             Job job, Model model, NodeAssignment present, NodeAssignment larger, Map<String, Double> speeds) {
         List<Candidate> candidates =
@@ -288,9 +315,7 @@ public final class ClusterPlanner {
         Plan fresh =
                 new Plan(layoutOn(candidates, larger.seating()), larger.plan().estimate());
         if (larger.workers().size() <= present.workers().size()
-                || !model.program().keyedTables().isEmpty()
-                || Retiling.earliestJoining(nextIteration(model))
-                        < model.program().steadyFrom()
+                || !canBeJoined(model)
                 || Stream.of(from, fresh)
                         .anyMatch(plan -> plan.layout().machines().contains(Reseating.VACANT))) {
             return Optional.empty();

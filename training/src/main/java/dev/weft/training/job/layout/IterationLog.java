@@ -24,7 +24,7 @@ public final class IterationLog {
         growTo(nodes, fromVersion);
     }
 
-    synchronized void growTo(int nodes, long fromVersion) {
+    public synchronized void growTo(int nodes, long fromVersion) {
         fromVersions.addAll(Collections.nCopies(nodes - latest.length, fromVersion));
         latest = Arrays.copyOf(latest, nodes);
     }

@@ -12,6 +12,7 @@ import dev.weft.training.job.protocol.Seating;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
 import io.airlift.log.Logger;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,8 @@ public final class LayoutController {
         return attemptLayout
                 .observations
                 .forecast()
-                .flatMap(forecast -> evictLaggards(attemptLayout, secondsLeft, now)
+                .flatMap(forecast -> relieve(attemptLayout, secondsLeft, now)
+.or(() -> evictLaggards(attemptLayout, secondsLeft, now))
                         .or(() -> rebalance(attemptLayout, forecast, secondsLeft, now)));
     }
 
@@ -172,6 +174,20 @@ public final class LayoutController {
         } catch (ClusterException e) {
             LOG.debug("The links' cost was not recorded: %s", e.getMessage());
         }
+    }
+
+    /** The spares need no time to get ready, since the driver has them do that for the case of a loss. */
+    private Optional<Advice> relieve(AttemptLayout attemptLayout, double secondsLeft, long now) {
+        NodeAssignment present = attemptLayout.assignment();
+        Model model = attemptLayout.model;
+        Map<String, Double> shown = speedsFor(model);
+        Map<NodeProcessId, Double> spares = clusterPlanner.spares(job, model, present, attemptLayout.considered(), shown);
+        return attemptLayout.balancer
+                .relieve(present, attemptLayout::hindsight, spares.values().stream().sorted(Comparator.reverseOrder()).toList(), slow -> clusterPlanner.relieved(job, model, present, slow, spares.keySet(), shown), secondsLeft, now)
+                .map(next -> {
+                    attemptLayout.observations.retiled(next);
+                    return new Shift(next, "spares take the tiles of nodes that stay slow");
+                });
     }
 
     private Optional<Advice> evictLaggards(AttemptLayout attemptLayout, double secondsLeft, long now) {

@@ -1,5 +1,7 @@
 package dev.weft.training.job.layout;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.weft.language.Program;
 import dev.weft.planner.ModelTooLargeException;
 import dev.weft.planner.Plan;
@@ -20,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Fits a layout to other machines, so that as many tiles as possible stay on the node that has them. It is pure. */
-record Reseating(Program program, Geometry geometry, List<Machine> machines, LinkCosts costs) {
+public record Reseating(Program program, Geometry geometry, List<Machine> machines, LinkCosts costs) {
     /** Stands in {@link Layout#machines} for one that is gone. */
     static final int VACANT = -1;
 
@@ -34,13 +36,10 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
      *
      * @param fresh the best plan if nothing is kept, which takes longest to find
      */
-    Optional<Plan> afterLoss(Layout before, Supplier<Optional<Plan>> fresh) {
-        List<Integer> spares = new ArrayList<>(IntStream.range(0, machines.size())
-                .boxed()
-                .filter(machine -> !before.machines().contains(machine))
-                .sorted(Comparator.comparingDouble(
-                        machine -> -machines.get(machine).totalFlops()))
-                .toList());
+    Optional<Plan> afterLoss(Layout last, Supplier<Optional<Plan>> fresh) {
+        // Nodes that were relieved of their tiles are spares again.
+        Layout before = last.linedUp() ? TileRebalancer.withoutIdle(last) : last;
+        List<Integer> spares = sparesOf(before);
         List<Integer> line = new ArrayList<>(before.machines());
         line.replaceAll(machine -> machine == VACANT && !spares.isEmpty() ? spares.removeFirst() : machine);
 
@@ -60,6 +59,25 @@ record Reseating(Program program, Geometry geometry, List<Machine> machines, Lin
                         .or(() -> inLine(best, line).filter(plan -> rivals(plan, best)))
                         .orElse(best))
                 .or(() -> kept);
+    }
+
+    /** Hands the tiles of some places to the fastest spares, which join a running layout. There must be enough of those. */
+    public Optional<Plan> relieved(Layout present, List<Integer> slow) {
+        List<Integer> spares = sparesOf(present);
+        Layout layout = present;
+        for (int place : slow) {
+            layout = TileRebalancer.handedOver(layout, place, spares.removeFirst());
+        }
+        return Optional.of(price(layout)).filter(plan -> isPlain(present) && plan.fits(machines));
+    }
+
+    /** The machines that a layout leaves over, the fastest first. */
+    public List<Integer> sparesOf(Layout layout) {
+        return IntStream.range(0, machines.size())
+                .boxed()
+                .filter(machine -> !layout.machines().contains(machine))
+                .sorted(Comparator.comparingDouble(machine -> -machines.get(machine).totalFlops()))
+                .collect(toCollection(ArrayList::new));
     }
 
     /** Adds machines to a running layout, until it has as many as a fresh plan. The others keep their places. */
