@@ -135,7 +135,10 @@ final class AnyOrderSumsTest {
         Program program = network(List.of(800, 800, 800), Activation.RELU, NetworkDesign.PLAIN, 130);
         Layout planned = layout(program, 12, 4, LinkCosts.NETWORK);
         int block = planned.grain().tile();
-        Layout first = planned.withMachines(IntStream.range(0, 12).boxed().toList()).withHomes(LinedUpGrids.of(ArithmeticProfile.of(program), 12, block).orElseThrow().homes(0, block));
+        Layout first = planned.withMachines(IntStream.range(0, 12).boxed().toList())
+                .withHomes(LinedUpGrids.of(ArithmeticProfile.of(program), 12, block)
+                        .orElseThrow()
+                        .homes(0, block));
         Layout relieved = TileRebalancer.handedOver(first, slow, 12);
         assertThat(first.hasTiles(slow)).isTrue();
         assertThat(tasks(program, relieved)).noneMatch(task -> task.node() == slow && task.flops() > 0);
@@ -143,7 +146,13 @@ final class AnyOrderSumsTest {
         rehearsal.dealAtRandom(13, new Random(slow));
         rehearsal.predictMeanwhile(65, List.of(first));
 
-        assertThat(rehearsal.run(first, -1, 1, Rehearsal.joining(5, first, relieved), new Retiling(9, TileRebalancer.exchanged(relieved, slow, 2)))).isEqualTo(rehearsal.expected(-1));
+        assertThat(rehearsal.run(
+                        first,
+                        -1,
+                        1,
+                        Rehearsal.joining(5, first, relieved),
+                        new Retiling(9, TileRebalancer.exchanged(relieved, slow, 2))))
+                .isEqualTo(rehearsal.expected(-1));
     }
 
     /** All that may befall a large job, while its turns change and held-out rows are scored beside it. */

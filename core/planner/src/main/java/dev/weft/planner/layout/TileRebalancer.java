@@ -111,8 +111,12 @@ public final class TileRebalancer {
 
     /** Closes the places that have no tiles. The layout must have no replicas. */
     public static Layout withoutIdle(Layout layout) {
-        List<Integer> kept = IntStream.range(0, layout.nodeCount()).filter(layout::hasTiles).boxed().toList();
-        return renumbered(layout, kept::indexOf).withMachines(kept.stream().map(layout.machines()::get).toList());
+        List<Integer> kept = IntStream.range(0, layout.nodeCount())
+                .filter(layout::hasTiles)
+                .boxed()
+                .toList();
+        return renumbered(layout, kept::indexOf)
+                .withMachines(kept.stream().map(layout.machines()::get).toList());
     }
 
     private static Layout renumbered(Layout layout, IntUnaryOperator places) {

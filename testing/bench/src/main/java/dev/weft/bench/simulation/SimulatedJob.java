@@ -134,7 +134,9 @@ final class SimulatedJob {
                 plan,
                 reseating.machines(),
                 reseating.costs(),
-                IntStream.range(0, count).mapToObj(place -> new NodeProcessId(String.valueOf(place), "", "")).toList(),
+                IntStream.range(0, count)
+                        .mapToObj(place -> new NodeProcessId(String.valueOf(place), "", ""))
+                        .toList(),
                 Collections.nCopies(count, new AttemptAssignment.AssignedNode(new Peer.Named("", null), 0)),
                 ArithmeticProfile.of(reseating.program()).stateBytes());
     }
@@ -205,8 +207,13 @@ final class SimulatedJob {
         List<Double> spares = reseating.sparesOf(present.plan().layout()).stream()
                 .map(spare -> reseating.machines().get(spare).flops() / machine.flops())
                 .toList();
-        return due.relieve(present, () -> Hindsight.of(log.times(), nodes.size()), spares,
-                slow -> reseating.relieved(present.plan().layout(), slow).map(this::seat), Double.MAX_VALUE, time.millis());
+        return due.relieve(
+                present,
+                () -> Hindsight.of(log.times(), nodes.size()),
+                spares,
+                slow -> reseating.relieved(present.plan().layout(), slow).map(this::seat),
+                Double.MAX_VALUE,
+                time.millis());
     }
 
     private Optional<NodeAssignment> newShares(Balancer due) {

@@ -97,7 +97,7 @@ final class SimulatedNode {
 
     private final World world;
     private final EventQueue time;
-        private final LongConsumer finished;
+    private final LongConsumer finished;
     private final List<Core> cores;
     private final PriorityQueue<Operation> ready = new PriorityQueue<>();
     private final List<Operation> early = new ArrayList<>();

@@ -62,8 +62,8 @@ public final class Balancer {
     /** The least share of the busiest node's time that a move of tiles must have saved in hindsight. */
     private static final double SHIFT_GAIN_MIN = 0.03;
 
-    /** The same if a slow node only gets a thin layer, where it still holds up each micro-batch. */
-    private static final double THIN_GAIN_MIN = 0.15;
+    /** The same for giving a node's tiles to another. Those that are free were slowest at the start, and smaller gains proved to be losses. */
+    private static final double RELIEF_GAIN_MIN = 0.15;
 
     /** In hindsight, a move must have saved so many times what it costs. So a great gain is taken soon, and a small one once it has lasted. */
     private static final double REPAID = 3;
@@ -119,8 +119,9 @@ public final class Balancer {
 
     /** Whether leaving some places' nodes out would have paid lately. */
     boolean wouldHavePaid(Hindsight hindsight, IntPredicate leftOut) {
-        return hindsight.spans().stream().limit(1)
-.anyMatch(span -> span.gain(place -> leftOut.test(place) ? 0 : 1) >= DRASTIC_GAIN_MIN);
+        return hindsight.spans().stream()
+                .limit(1)
+                .anyMatch(span -> span.gain(place -> leftOut.test(place) ? 0 : 1) >= DRASTIC_GAIN_MIN);
     }
 
     /** Works like the other {@code propose}, but in a crowd of nodes that take turns it heeds only slowness that has lasted. */
@@ -151,11 +152,18 @@ public final class Balancer {
      * @param seating gives each of some places' tiles to a spare, if it can
      */
     public Optional<NodeAssignment> relieve(
-            NodeAssignment present, Supplier<Hindsight> past, List<Double> spares, Function<List<Integer>, Optional<NodeAssignment>> seating, double secondsLeft, long now) {
-        if (spares.isEmpty() || !needsHindsight(present) || !present.plan().layout().linedUp()) {
+            NodeAssignment present,
+            Supplier<Hindsight> past,
+            List<Double> spares,
+            Function<List<Integer>, Optional<NodeAssignment>> seating,
+            double secondsLeft,
+            long now) {
+        if (spares.isEmpty()
+                || !needsHindsight(present)
+                || !present.plan().layout().linedUp()) {
             return Optional.empty();
         }
-        List<Integer> slow = worthRelieving(present, sinceLastMove(past.get(), now), _ -> true, spares, SHIFT_GAIN_MIN, secondsLeft);
+        List<Integer> slow = worthRelieving(present, sinceLastMove(past.get(), now), _ -> true, spares, secondsLeft);
         Optional<NodeAssignment> next = slow.isEmpty() ? Optional.empty() : seating.apply(slow);
         if (next.isPresent()) {
             slow.forEach(place -> parkedAt.put(place, now));
@@ -166,7 +174,9 @@ public final class Balancer {
 
     /** The last move may be granted and not yet made, and what came before it says nothing of the present shares. */
     private List<Hindsight> sinceLastMove(Hindsight past, long now) {
-        return past.spans().stream().filter(span -> now - 1e3 * span.seconds() >= movedAt).toList();
+        return past.spans().stream()
+                .filter(span -> now - 1e3 * span.seconds() >= movedAt)
+                .toList();
     }
 
     private static boolean repays(double gain, Hindsight span, double secondsLeft, double costSeconds) {
@@ -175,15 +185,22 @@ public final class Balancer {
 
     /** The busiest places, of those that may be relieved, as far as that would have repaid moving their tiles. The relievers' speeds are shares of the usual one. */
     private static List<Integer> worthRelieving(
-            NodeAssignment present, List<Hindsight> spans, IntPredicate eligible, List<Double> relievers, double gainMin, double secondsLeft) {
+            NodeAssignment present,
+            List<Hindsight> spans,
+            IntPredicate eligible,
+            List<Double> relievers,
+            double secondsLeft) {
         for (Hindsight span : spans) {
             List<Integer> slow = new ArrayList<>();
             double gain = 0;
             Hindsight rest = span;
-            for (int place : span.busiestFirst().stream().filter(eligible::test).limit(relievers.size()).toList()) {
+            for (int place : span.busiestFirst().stream()
+                    .filter(eligible::test)
+                    .limit(relievers.size())
+                    .toList()) {
                 double factor = span.usualOver(place) / relievers.get(slow.size());
-IntToDoubleFunction relief = other -> other == place ? factor : 1;
-double more = rest.gain(relief);
+                IntToDoubleFunction relief = other -> other == place ? factor : 1;
+                double more = rest.gain(relief);
                 if (more < SHIFT_GAIN_MIN) {
                     break;
                 }
@@ -191,7 +208,7 @@ double more = rest.gain(relief);
                 rest = rest.times(relief);
                 slow.add(place);
             }
-            if (gain >= gainMin && repays(gain, span, secondsLeft, handOverSeconds(present, slow.getFirst()))) {
+            if (gain >= RELIEF_GAIN_MIN && repays(gain, span, secondsLeft, handOverSeconds(present, slow.getFirst()))) {
                 return slow;
             }
         }
@@ -208,7 +225,12 @@ double more = rest.gain(relief);
      * thin layer. All borders stay.
      */
     private Optional<Proposal> exchange(
-            NodeAssignment present, List<Machine> machines, List<Long> bytesFree, List<Hindsight> spans, double secondsLeft, long now) {
+            NodeAssignment present,
+            List<Machine> machines,
+            List<Long> bytesFree,
+            List<Hindsight> spans,
+            double secondsLeft,
+            long now) {
         Layout layout = present.plan().layout();
         if (!layout.linedUp() || spans.isEmpty()) {
             return Optional.empty();
@@ -225,14 +247,17 @@ double more = rest.gain(relief);
         List<Integer> rested = spans.getLast().busiestFirst().reversed().stream()
                 .filter(place -> !parkedAt.containsKey(place))
                 .toList();
-        List<Integer> idle = rested.stream().filter(place -> !layout.hasTiles(place)).toList();
+        List<Integer> idle =
+                rested.stream().filter(place -> !layout.hasTiles(place)).toList();
         List<Integer> relievers = idle.isEmpty()
-                ? rested.stream().filter(place -> light.test(place) && speed.applyAsDouble(place) >= usualSpeed).toList()
+                ? rested.stream()
+                        .filter(place -> light.test(place) && speed.applyAsDouble(place) >= usualSpeed)
+                        .toList()
                 : idle;
         List<Double> usual = Collections.nCopies(relievers.size(), 1.0);
         List<Integer> slow = idle.isEmpty()
-                ? worthRelieving(present, spans.subList(0, 1), light.negate(), usual, THIN_GAIN_MIN, secondsLeft)
-                : worthRelieving(present, spans, layout::hasTiles, usual, SHIFT_GAIN_MIN, secondsLeft);
+                ? worthRelieving(present, spans.subList(0, 1), light.negate(), usual, secondsLeft)
+                : worthRelieving(present, spans, layout::hasTiles, usual, secondsLeft);
         if (slow.isEmpty()) {
             return Optional.empty();
         }
@@ -258,16 +283,20 @@ double more = rest.gain(relief);
         // Planning is dear, so it waits until evening out would have repaid the cheapest of shifts.
         double costMin = SHIFT_ITERATIONS * present.plan().seconds();
         Optional<Hindsight> best = spans.stream()
-                .filter(span -> span.gainOfEvening() >= gainMin && repays(span.gainOfEvening(), span, secondsLeft, costMin))
+                .filter(span ->
+                        span.gainOfEvening() >= gainMin && repays(span.gainOfEvening(), span, secondsLeft, costMin))
                 .max(Comparator.comparingDouble(span -> span.gainOfEvening() * span.seconds()));
         return best.flatMap(span -> {
             List<Machine> lasting = machinesThatTake(present, span.lasting());
             List<TileRebalancer.Cost> before = costs(present, lasting);
-            return propose(present, lasting, bytesFree, span.seconds(), secondsLeft, now).filter(proposal -> {
-                List<NodeLoad> after = proposal.assignment.plan().estimate().nodes();
-                double gain = span.gain(place -> after.get(place).busySeconds() / before.get(place).seconds());
-                return gain >= gainMin && repays(gain, span, secondsLeft, proposal.costSeconds);
-            });
+            return propose(present, lasting, bytesFree, span.seconds(), secondsLeft, now)
+                    .filter(proposal -> {
+                        List<NodeLoad> after =
+                                proposal.assignment.plan().estimate().nodes();
+                        double gain = span.gain(place -> after.get(place).busySeconds()
+                                / before.get(place).seconds());
+                        return gain >= gainMin && repays(gain, span, secondsLeft, proposal.costSeconds);
+                    });
         });
     }
 
@@ -278,7 +307,9 @@ double more = rest.gain(relief);
             Machine machine = present.machine(place);
             double planned = present.plan().estimate().nodes().get(place).busySeconds();
             if (planned > 0 && seconds[place] > 0) {
-                machines.set(present.plan().layout().machines().get(place), machine.withFlops(machine.flops() * planned / seconds[place]));
+                machines.set(
+                        present.plan().layout().machines().get(place),
+                        machine.withFlops(machine.flops() * planned / seconds[place]));
             }
         }
         return machines;
@@ -296,7 +327,12 @@ double more = rest.gain(relief);
     }
 
     private Optional<Proposal> propose(
-            NodeAssignment present, List<Machine> machines, List<Long> bytesFree, double horizonSeconds, double secondsLeft, long now) {
+            NodeAssignment present,
+            List<Machine> machines,
+            List<Long> bytesFree,
+            double horizonSeconds,
+            double secondsLeft,
+            long now) {
         dueAt = now + GAP_MILLIS;
         List<TileRebalancer.Cost> costs = costs(present, machines);
         double slowest =

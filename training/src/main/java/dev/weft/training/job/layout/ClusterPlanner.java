@@ -279,12 +279,16 @@ public final class ClusterPlanner {
     /** The rows of keyed tables cannot change hands within an attempt. */
     private boolean canBeJoined(Model model) {
         return model.program().keyedTables().isEmpty()
-                && Retiling.earliestJoining(nextIteration(model)) >= model.program().steadyFrom();
+                && Retiling.earliestJoining(nextIteration(model))
+                        >= model.program().steadyFrom();
     }
 
     /** The nodes that are well and could take over a slow one's tiles, with their last known speeds as shares of the usual one. */
-    Map<NodeProcessId, Double> spares(Job job, Model model, NodeAssignment present, List<NodeProcessId> trusted, Map<String, Double> speeds) {
-        if (geometryOf(model, job.terms().nodes()).nodes() > 0 || !present.plan().layout().linedUp() || !canBeJoined(model)) {
+    Map<NodeProcessId, Double> spares(
+            Job job, Model model, NodeAssignment present, List<NodeProcessId> trusted, Map<String, Double> speeds) {
+        if (geometryOf(model, job.terms().nodes()).nodes() > 0
+                || !present.plan().layout().linedUp()
+                || !canBeJoined(model)) {
             return Map.of();
         }
         Set<String> unwell = verdicts().keySet();
@@ -295,13 +299,22 @@ public final class ClusterPlanner {
     }
 
     /** Has spares join with the tiles of some places. It is empty if any of those nodes has gone meanwhile. */
-    Optional<NodeAssignment> relieved(Job job, Model model, NodeAssignment present, List<Integer> slow, Set<NodeProcessId> spares, Map<String, Double> speeds) {
-        List<Candidate> candidates = candidatesAmong(Stream.concat(present.workers().stream(), spares.stream()).toList());
+    Optional<NodeAssignment> relieved(
+            Job job,
+            Model model,
+            NodeAssignment present,
+            List<Integer> slow,
+            Set<NodeProcessId> spares,
+            Map<String, Double> speeds) {
+        List<Candidate> candidates = candidatesAmong(
+                Stream.concat(present.workers().stream(), spares.stream()).toList());
         if (candidates.size() < present.workers().size() + spares.size()) {
             return Optional.empty();
         }
         Reseating reseating = reseatingOf(job, model, candidates, speeds);
-        return reseating.relieved(layoutOn(candidates, present.seating()), slow).map(plan -> seat(plan, candidates, reseating));
+        return reseating
+                .relieved(layoutOn(candidates, present.seating()), slow)
+                .map(plan -> seat(plan, candidates, reseating));
     }
 
     /** Lays out as many nodes as a {@link #larger} assignment has, with the present ones in their places. */

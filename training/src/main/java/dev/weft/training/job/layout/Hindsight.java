@@ -19,7 +19,7 @@ public record Hindsight(List<double[]> busy, double seconds) {
 
     private static final int ITERATIONS_MIN = 6;
     private static final double FIRST_SPAN_SECONDS = 4 * SECONDS_MIN;
-    
+
     /** A small gain repays a move only over minutes, and only so long a record tells it from luck. */
     private static final double SECONDS_MAX = 600;
 
@@ -93,14 +93,18 @@ public record Hindsight(List<double[]> busy, double seconds) {
     double[] lasting() {
         double[] means = means();
         double mean = Arrays.stream(means).average().orElseThrow();
-        return Arrays.stream(means).map(own -> mean * Math.pow(own / mean, LASTING)).toArray();
+        return Arrays.stream(means)
+                .map(own -> mean * Math.pow(own / mean, LASTING))
+                .toArray();
     }
 
     /** The same iterations, if each place's time had changed by a factor. */
     Hindsight times(IntToDoubleFunction factors) {
         return new Hindsight(
                 busy.stream()
-                        .map(byPlace -> IntStream.range(0, byPlace.length).mapToDouble(place -> byPlace[place] * factors.applyAsDouble(place)).toArray())
+                        .map(byPlace -> IntStream.range(0, byPlace.length)
+                                .mapToDouble(place -> byPlace[place] * factors.applyAsDouble(place))
+                                .toArray())
                         .toList(),
                 seconds);
     }

@@ -102,7 +102,7 @@ public final class LayoutController {
                 .observations
                 .forecast()
                 .flatMap(forecast -> relieve(attemptLayout, secondsLeft, now)
-.or(() -> evictLaggards(attemptLayout, secondsLeft, now))
+                        .or(() -> evictLaggards(attemptLayout, secondsLeft, now))
                         .or(() -> rebalance(attemptLayout, forecast, secondsLeft, now)));
     }
 
@@ -181,9 +181,19 @@ public final class LayoutController {
         NodeAssignment present = attemptLayout.assignment();
         Model model = attemptLayout.model;
         Map<String, Double> shown = speedsFor(model);
-        Map<NodeProcessId, Double> spares = clusterPlanner.spares(job, model, present, attemptLayout.considered(), shown);
-        return attemptLayout.balancer
-                .relieve(present, attemptLayout::hindsight, spares.values().stream().sorted(Comparator.reverseOrder()).toList(), slow -> clusterPlanner.relieved(job, model, present, slow, spares.keySet(), shown), secondsLeft, now)
+        Map<NodeProcessId, Double> spares =
+                clusterPlanner.spares(job, model, present, attemptLayout.considered(), shown);
+        return attemptLayout
+                .balancer
+                .relieve(
+                        present,
+                        attemptLayout::hindsight,
+                        spares.values().stream()
+                                .sorted(Comparator.reverseOrder())
+                                .toList(),
+                        slow -> clusterPlanner.relieved(job, model, present, slow, spares.keySet(), shown),
+                        secondsLeft,
+                        now)
                 .map(next -> {
                     attemptLayout.observations.retiled(next);
                     return new Shift(next, "spares take the tiles of nodes that stay slow");

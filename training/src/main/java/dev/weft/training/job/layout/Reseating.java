@@ -76,7 +76,8 @@ public record Reseating(Program program, Geometry geometry, List<Machine> machin
         return IntStream.range(0, machines.size())
                 .boxed()
                 .filter(machine -> !layout.machines().contains(machine))
-                .sorted(Comparator.comparingDouble(machine -> -machines.get(machine).totalFlops()))
+                .sorted(Comparator.comparingDouble(
+                        machine -> -machines.get(machine).totalFlops()))
                 .collect(toCollection(ArrayList::new));
     }
 

@@ -125,7 +125,9 @@ final class CrowdTest {
     @Test
     void aSpareTakesTheTileOfANodeThatStaysSlowAndThatNodeIsASpareInTheNextAttempt() {
         var reseating = new Reseating(PROGRAM, Geometry.DEFAULT, MACHINES, LinkCosts.NETWORK);
-        assertThat(relieved(past(30, iteration -> iteration))).as("if the slowness wanders").isEmpty();
+        assertThat(relieved(past(30, iteration -> iteration)))
+                .as("if the slowness wanders")
+                .isEmpty();
         List<Integer> slow = relieved(past(30, _ -> SLOW));
         assertThat(slow).containsExactly(SLOW);
 
@@ -133,19 +135,28 @@ final class CrowdTest {
 
         assertThat(next.layout().machines()).hasSize(NODES + 1).doesNotHaveDuplicates();
         assertThat(next.estimate().nodes().get(SLOW).flops()).isZero();
-        assertThat(next.estimate().nodes().get(NODES).flops()).isEqualTo(PLAN.estimate().nodes().get(SLOW).flops());
+        assertThat(next.estimate().nodes().get(NODES).flops())
+                .isEqualTo(PLAN.estimate().nodes().get(SLOW).flops());
         List<Integer> line = new ArrayList<>(next.layout().machines());
         line.set(SLOW, Reseating.VACANT);
-        assertThat(reseating.afterLoss(next.layout().withMachines(line), Optional::empty).orElseThrow().layout().machines()).hasSize(NODES);
+        assertThat(reseating
+                        .afterLoss(next.layout().withMachines(line), Optional::empty)
+                        .orElseThrow()
+                        .layout()
+                        .machines())
+                .hasSize(NODES);
     }
 
     @Test
-    void aLittleSlownessIsRelievedOnceItHasLastedAndOnlyOnce() {
+    void aNodeIsRelievedOnlyOfMuchSlownessByAFasterSpareAndOnlyOnce() {
         double[] busy = DoubleStream.generate(() -> 1).limit(NODES).toArray();
-        busy[SLOW] = 1.04;
-        assertThat(relieved(new Hindsight(Collections.nCopies(16, busy), 16))).isEmpty();
         var minutes = new Hindsight(Collections.nCopies(240, busy), 240);
-        assertThat(relieved(minutes, 0.9)).as("by a spare that is slower still").isEmpty();
+        busy[SLOW] = 1.1;
+        assertThat(relieved(minutes)).isEmpty();
+        busy[SLOW] = 1.4;
+        assertThat(relieved(minutes, 0.75))
+                .as("by a spare that is nearly as slow")
+                .isEmpty();
         assertThat(relieved(minutes)).containsExactly(SLOW);
         assertThat(relieved(minutes)).as("before the move shows in the reports").isEmpty();
     }
@@ -154,26 +165,45 @@ final class CrowdTest {
     void raggedGridsFollowSpeedsThatHaveLastedHoweverTheyAreJustNow() {
         Plan ragged = Planner.plan(PROGRAM, Geometry.DEFAULT, MACHINES.subList(0, NODES - 1), LinkCosts.NETWORK);
         int nodes = ragged.layout().nodeCount();
-        var present = new NodeAssignment(ragged, MACHINES, LinkCosts.NETWORK, ASSIGNMENT.workers().subList(0, nodes), ASSIGNMENT.seats().subList(0, nodes), ASSIGNMENT.stateBytes());
-        double[] busy = ragged.estimate().nodes().stream().mapToDouble(NodeLoad::busySeconds).toArray();
+        var present = new NodeAssignment(
+                ragged,
+                MACHINES,
+                LinkCosts.NETWORK,
+                ASSIGNMENT.workers().subList(0, nodes),
+                ASSIGNMENT.seats().subList(0, nodes),
+                ASSIGNMENT.stateBytes());
+        double[] busy = ragged.estimate().nodes().stream()
+                .mapToDouble(NodeLoad::busySeconds)
+                .toArray();
         busy[SLOW] *= 1.25;
         var past = new Hindsight(Collections.nCopies(100, busy), 250);
 
-        Plan next = balancer.propose(present, MACHINES, Collections.nCopies(nodes, MACHINE.memoryBytes()), () -> past, 3600, 0).orElseThrow().assignment().plan();
+        Plan next = balancer.propose(
+                        present, MACHINES, Collections.nCopies(nodes, MACHINE.memoryBytes()), () -> past, 3600, 0)
+                .orElseThrow()
+                .assignment()
+                .plan();
 
-        assertThat(next.estimate().nodes().get(SLOW).flops()).isLessThan(0.9 * ragged.estimate().nodes().get(SLOW).flops());
+        assertThat(next.estimate().nodes().get(SLOW).flops())
+                .isLessThan(0.9 * ragged.estimate().nodes().get(SLOW).flops());
     }
 
     private List<Integer> relieved(Hindsight past) {
-return relieved(past, 1);
-}
+        return relieved(past, 1);
+    }
 
-private List<Integer> relieved(Hindsight past, double spareSpeed) {
+    private List<Integer> relieved(Hindsight past, double spareSpeed) {
         List<Integer> places = new ArrayList<>();
-        balancer.relieve(ASSIGNMENT, () -> past, List.of(spareSpeed, spareSpeed), slow -> {
-            places.addAll(slow);
-            return Optional.of(ASSIGNMENT);
-        }, 3600, 0);
+        balancer.relieve(
+                ASSIGNMENT,
+                () -> past,
+                List.of(spareSpeed, spareSpeed),
+                slow -> {
+                    places.addAll(slow);
+                    return Optional.of(ASSIGNMENT);
+                },
+                3600,
+                0);
         return places;
     }
 
