@@ -1,5 +1,9 @@
 package dev.weft.sql.tables.parquet;
 
+import io.trino.spi.predicate.Domain;
+import io.trino.spi.predicate.Range;
+import io.trino.spi.predicate.ValueSet;
+import io.trino.spi.type.TimestampWithTimeZoneType;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.DoubleType.DOUBLE;
@@ -55,6 +59,8 @@ import java.util.stream.IntStream;
 public final class StoredType {
     private static final TypeOperators OPERATORS = new TypeOperators();
 
+    private static final long ZONE_BITS = 0xFFF;
+
     private final Type logical;
     private final Type stored;
     private final boolean sameBlocks;
@@ -74,8 +80,33 @@ public final class StoredType {
         return stored;
     }
 
+    /** The stored values to look for in Parquet's bounds, so that no row group with a wanted value is skipped. */
+    public Domain forRowGroups(Domain wanted) {
+        if (hasRowGroupBounds()) {
+            return wanted;
+        }
+        // A time with a zone keeps that in its lowest bits, which have no say in its order.
+        return switch (logical) {
+            case TimestampType time when time.isShort() -> asStoredLongs(wanted, 0);
+            case TimestampWithTimeZoneType time when time.isShort() -> asStoredLongs(wanted, ZONE_BITS);
+            default -> Domain.all(stored);
+        };
+    }
+
+    private Domain asStoredLongs(Domain wanted, long ignoredBits) {
+        List<Range> ranges = wanted.getValues().getRanges().getOrderedRanges().stream()
+                .map(range -> Range.range(
+                        stored,
+                        (long) range.getLowValue().orElse(Long.MIN_VALUE) & ~ignoredBits,
+                        true,
+                        (long) range.getHighValue().orElse(Long.MAX_VALUE) | ignoredBits,
+                        true))
+                .toList();
+        return Domain.create(ValueSet.copyOfRanges(stored, ranges), wanted.isNullAllowed());
+    }
+
     /** Whether Parquet's own bounds can be trusted to skip rows. Its bounds of floating-point numbers leave NaN out. */
-    public boolean hasRowGroupBounds() {
+    private boolean hasRowGroupBounds() {
         return logical.equals(stored)
                 && parts(logical).isEmpty()
                 && !logical.equals(DOUBLE)

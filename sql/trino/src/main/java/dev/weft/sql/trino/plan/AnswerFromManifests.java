@@ -53,18 +53,13 @@ import java.util.Set;
  * <p>A row filter or a mask is a node of the plan like any other, and is either understood exactly or leaves the scan as it is. Nothing
  * below a {@link BarrierNode} is changed, since the plan would show figures of rows that the view hides.
  */
-record AnswerFromManifests(PlannerContext planner) implements PlanOptimizer {
+record AnswerFromManifests(PlannerContext planner, StopEarly early) implements PlanOptimizer {
+    private static final int SEARCHES_MAX = 4;
+
     private static final Map<CatalogSchemaFunctionName, Kind> KINDS = Map.of(
             GlobalFunctionCatalog.builtinFunctionName("count"), Kind.COUNT,
             GlobalFunctionCatalog.builtinFunctionName("min"), Kind.MIN,
             GlobalFunctionCatalog.builtinFunctionName("max"), Kind.MAX);
-
-    /** The unchanged rows of a stored table that meet a condition. */
-    private record Selection(TableScanNode scan, Expression condition) {
-        WeftColumn column(Symbol symbol) {
-            return (WeftColumn) Objects.requireNonNull(scan.getAssignments().get(symbol));
-        }
-    }
 
     private record Division(Totals known, PlanNode rest) {}
 
@@ -74,13 +69,13 @@ record AnswerFromManifests(PlannerContext planner) implements PlanOptimizer {
             case BarrierNode _ -> Optional.of(node);
             case AggregationNode aggregation
             when aggregation.hasSingleGlobalAggregation() && aggregation.getStep() == AggregationNode.Step.SINGLE ->
-                selection(aggregation.getSource()).flatMap(rows -> aggregate(aggregation, rows, context));
+                Selection.of(aggregation.getSource()).flatMap(rows -> aggregate(aggregation, rows, context));
             // Only a DELETE has this shape. An UPDATE or a MERGE has a processor below its writer.
             case TableFinishNode finish
             when finish.getSource() instanceof MergeWriterNode writer
                     && writer.getSource() instanceof ProjectNode project ->
-                selection(project.getSource())
-                        .flatMap(rows -> divide(finish, rows, List.of(), context))
+                Selection.of(project.getSource())
+                        .flatMap(rows -> divide(finish, rows, rows.handle(), List.of(), context))
                         .map(division -> deleteAndCount(division, context));
             default -> Optional.empty();
         };
@@ -92,29 +87,32 @@ record AnswerFromManifests(PlannerContext planner) implements PlanOptimizer {
         });
     }
 
-    private static Optional<Selection> selection(PlanNode node) {
-        return switch (node) {
-            case ProjectNode project when project.isIdentity() -> selection(project.getSource());
-            case FilterNode filter ->
-                selection(filter.getSource())
-                        .map(rows -> new Selection(
-                                rows.scan(), IrUtils.combineConjuncts(rows.condition(), filter.getPredicate())));
-            case TableScanNode scan
-            when scan.getTable().connectorHandle() instanceof ScanHandle handle
-                    && handle.provider().isEmpty()
-                    && Set.copyOf(scan.getAssignments().values()).size()
-                            == scan.getAssignments().size() -> Optional.of(new Selection(scan, Booleans.TRUE));
-            default -> Optional.empty();
-        };
-    }
-
     private Optional<PlanNode> aggregate(AggregationNode node, Selection rows, Context context) {
-        List<Figure> figures = node.getAggregations().values().stream()
+        List<Figure> asked = node.getAggregations().values().stream()
                 .flatMap(call -> figure(call, rows).stream())
                 .toList();
-        return figures.isEmpty() || figures.size() < node.getAggregations().size()
-                ? Optional.empty()
-                : divide(node.getSource(), rows, figures, context).map(division -> combine(node, division, context));
+        if (asked.isEmpty() || asked.size() < node.getAggregations().size()) {
+            return Optional.empty();
+        }
+        List<Figure> figures = withContenders(asked, rows, context);
+        ScanHandle scan = Figure.decidingRows(figures, rows.handle());
+        return divide(node.getSource(), rows, scan, figures, context)
+                .map(division -> combine(node, division, context))
+                .or(() -> Optional.of(rows.scanning(scan, node)));
+    }
+
+    /** Looks among the files that would be read, such as those with deleted rows, for values that each extreme must reach. */
+    private List<Figure> withContenders(List<Figure> figures, Selection rows, Context context) {
+        Optional<ScanHandle> rest = wholeFiles(rows, figures, context).map(rows.handle()::without);
+        long extremes = figures.stream().filter(figure -> figure.kind() != Kind.COUNT).count();
+        if (extremes > SEARCHES_MAX || (rest.isEmpty() && extremes < figures.size())) {
+            return figures;
+        }
+        return figures.stream()
+                .map(figure -> figure.among(figure.order()
+                        .flatMap(order ->
+                                early.leadingValues(rows, rest.orElse(rows.handle()), 1, order, context.session()))))
+                .toList();
     }
 
     private static Optional<Figure> figure(Aggregation call, Selection rows) {
@@ -131,28 +129,28 @@ record AnswerFromManifests(PlannerContext planner) implements PlanOptimizer {
                         call.getArguments().stream()
                                 .findFirst()
                                 .map(Symbol::from)
-                                .map(rows::column)));
+                                .map(rows::column), Optional.empty()));
     }
 
     private static Optional<Kind> kind(Aggregation call) {
         return Optional.ofNullable(KINDS.get(call.getResolvedFunction().name()));
     }
 
-    /** @param above a chain of nodes that ends in the selection's scan */
-    private Optional<Division> divide(PlanNode above, Selection rows, List<Figure> figures, Context context) {
+    private Optional<WholeFiles> wholeFiles(Selection rows, List<Figure> figures, Context context) {
         var condition = DomainTranslator.getExtractionResult(planner, context.session(), rows.condition());
-        if (!condition.getRemainingExpression().equals(Booleans.TRUE)) {
-            return Optional.empty();
-        }
-        TableHandle table = rows.scan().getTable();
-        ScanHandle rest = ((ScanHandle) table.connectorHandle())
-                .without(new WholeFiles(condition.getTupleDomain().transformKeys(rows::column), figures));
-        TableScanNode scan = rows.scan().withTableHandle(table.withConnectorHandle(rest));
-        return planner.getMetadata()
-                .getInfo(context.session(), table.withConnectorHandle(new WholeFiles.Question(rest)))
-                .map(known -> new Division(
-                        (Totals) known,
-                        PlanRewrite.bottomUp(above, node -> node instanceof TableScanNode ? scan : node)));
+        return condition.getRemainingExpression().equals(Booleans.TRUE)
+                ? Optional.of(new WholeFiles(condition.getTupleDomain().transformKeys(rows::column), figures))
+                : Optional.empty();
+    }
+
+    /** @param above a chain of nodes that ends in the selection's scan */
+    private Optional<Division> divide(
+            PlanNode above, Selection rows, ScanHandle scan, List<Figure> figures, Context context) {
+        return wholeFiles(rows, figures, context)
+                .map(scan::without)
+                .flatMap(rest -> planner.getMetadata()
+                        .getInfo(context.session(), rows.table(new WholeFiles.Question(rest)))
+                        .map(known -> new Division((Totals) known, rows.scanning(rest, above))));
     }
 
     /** Aggregates two rows: the one that is known, and the aggregates of the rest. */

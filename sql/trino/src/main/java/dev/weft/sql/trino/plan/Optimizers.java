@@ -58,7 +58,8 @@ public final class Optimizers implements PlanOptimizersFactory {
         List<PlanOptimizer> optimizers = new ArrayList<>(trinos.getPlanOptimizers());
         var dealRows = new DealRows(statistics, nodes);
         var twins = new Twins(metadata);
-        optimizers.add(indexOf("OptimizeWritesAndScanPartitioning", optimizers) + 1, new AnswerFromManifests(planner));
+        var stopEarly = new StopEarly(metadata, compiler);
+        optimizers.addAll(indexOf("OptimizeWritesAndScanPartitioning", optimizers) + 1, List.of(new AnswerFromManifests(planner, stopEarly), stopEarly));
         optimizers.add(
                 indexOf("DetermineJoinDistributions", optimizers) + 1,
                 new TellConditions(metadata, statistics, compiler));

@@ -18,6 +18,8 @@ import java.util.Optional;
  * @param max a sort key at or above every value, or null if none is known
  */
 public record ColumnSummary(long values, long nulls, long bytes, byte[] min, byte[] max) {
+    public static final ColumnSummary EMPTY = new ColumnSummary(0, 0, 0, null, null);
+
     /** Summarises values, given in Trino's native form, that run from one bound to the other. */
     public static ColumnSummary between(Type type, Object min, Object max, long values, long nulls, long bytes) {
         return new ColumnSummary(values, nulls, bytes, SortKeys.floor(type, min), SortKeys.ceiling(type, max));

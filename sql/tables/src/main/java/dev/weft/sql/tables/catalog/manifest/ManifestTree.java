@@ -1,5 +1,9 @@
 package dev.weft.sql.tables.catalog.manifest;
 
+import java.util.Queue;
+import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.Collections;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -42,7 +46,12 @@ public final class ManifestTree {
 
     /** Lists the files below some roots, reading only the manifests that it must, and only as they are needed. */
     public Cursor files(List<Subtree> roots) {
-        return new Cursor(roots);
+        return new Cursor(roots, Collections.asLifoQueue(new ArrayDeque<>()));
+    }
+
+    /** The same, but it always goes on with the least of the files and manifests that it has met. */
+    public Cursor files(List<Subtree> roots, Comparator<ManifestEntry> order) {
+        return new Cursor(roots, new PriorityQueue<>(order));
     }
 
     public LiveRows liveRows(List<Subtree> roots) {
@@ -93,15 +102,16 @@ public final class ManifestTree {
         return store.create(lease, placement);
     }
 
-    /** A depth-first walk, whose memory does not grow with the table's files. Its entries are those of the rows that live. */
+    /** A walk over the files. If it is depth first, its memory does not grow with the table's files. Its entries are those of the rows that live. */
     public final class Cursor {
-        private final Deque<ManifestEntry> pending = new ArrayDeque<>();
+        private final Queue<ManifestEntry> pending;
 
         private final Supplier<LiveRows> deletions;
 
-        private Cursor(List<Subtree> roots) {
+        private Cursor(List<Subtree> roots, Queue<ManifestEntry> pending) {
+            this.pending = pending;
             deletions = Suppliers.memoize(() -> liveRows(roots));
-            roots.stream()
+            roots.reversed().stream()
                     .filter(root -> !root.isDeletions())
                     .forEach(root -> pending.add(new ManifestEntry(root, 0, Integer.MAX_VALUE, Map.of())));
         }
@@ -132,7 +142,7 @@ public final class ManifestTree {
                 if (!entry.ref().manifest() || suffices.test(entry)) {
                     return Optional.of(entry);
                 }
-                read(entry.ref()).entries().reversed().forEach(pending::push);
+                read(entry.ref()).entries().reversed().forEach(pending::add);
             }
             return Optional.empty();
         }

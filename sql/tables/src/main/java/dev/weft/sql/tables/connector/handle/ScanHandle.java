@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.handle;
 
+import io.trino.spi.predicate.Domain;
 import dev.weft.sql.tables.catalog.FileFilter;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  * @param predicate only saves work; the engine applies it again
  * @param fields the fields that it reads, once they are known
  * @param wholeFiles the files that it leaves unread, since the manifests answer for them
+ * @param end where it stops, since it has enough rows by then
  * @param target whether it finds the rows that its statement changes
  */
 public record ScanHandle(
@@ -34,6 +36,7 @@ public record ScanHandle(
         TupleDomain<WeftColumn> predicate,
         Optional<Set<String>> fields,
         Optional<WholeFiles> wholeFiles,
+        Optional<FirstRows.End> end,
         boolean target)
         implements ConnectorTableHandle {
 
@@ -44,19 +47,27 @@ public record ScanHandle(
     private static final int STUB_WORK_DIVISOR = 8;
 
     public ScanHandle where(TupleDomain<WeftColumn> narrower) {
-        return new ScanHandle(name, version, provider, narrower, fields, wholeFiles, target);
+        return new ScanHandle(name, version, provider, narrower, fields, wholeFiles, end, target);
+    }
+
+    public ScanHandle where(WeftColumn column, Domain values) {
+        return where(predicate.intersect(TupleDomain.withColumnDomains(Map.of(column, values))));
+    }
+
+    public ScanHandle upTo(FirstRows.End last) {
+        return new ScanHandle(name, version, provider, predicate, fields, wholeFiles, Optional.of(last), target);
     }
 
     public ScanHandle reading(Set<String> wanted) {
-        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), wholeFiles, target);
+        return new ScanHandle(name, version, provider, predicate, Optional.of(wanted), wholeFiles, end, target);
     }
 
     public ScanHandle without(WholeFiles unread) {
-        return new ScanHandle(name, version, provider, predicate, fields, Optional.of(unread), target);
+        return new ScanHandle(name, version, provider, predicate, fields, Optional.of(unread), end, target);
     }
 
     public ScanHandle asTarget() {
-        return new ScanHandle(name, version, provider, predicate, fields, wholeFiles, true);
+        return new ScanHandle(name, version, provider, predicate, fields, wholeFiles, end, true);
     }
 
     /** Whether the scan asks for rows by their keys. */
@@ -117,6 +128,7 @@ public record ScanHandle(
         return name
                 + (version.isPresent() ? "@" + version.getAsLong() : "")
                 + (columns.isEmpty() ? "" : " pruned by " + columns)
+                + (end.isPresent() ? " up to its first rows" : "")
                 + (wholeFiles.isPresent() ? " without the files that manifests answer for" : "");
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.connector.handle;
 
+import java.util.Set;
+import io.trino.spi.predicate.Domain;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import io.airlift.slice.Slice;
@@ -29,10 +31,47 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
         MAX
     }
 
-    /** @param column is absent for the count of rows */
-    public record Figure(Kind kind, Optional<WeftColumn> column) {
+    /**
+     * @param column is absent for the count of rows
+     * @param contenders values among which a minimum or a maximum is known to be, unless it is NaN
+     */
+    public record Figure(Kind kind, Optional<WeftColumn> column, Optional<Domain> contenders) {
+        /** A scan of only the rows that can decide some figures. It is narrower only if all have contenders in one column. */
+        public static ScanHandle decidingRows(List<Figure> figures, ScanHandle scan) {
+            Optional<WeftColumn> column = figures.getFirst().column;
+            return figures.stream().allMatch(figure -> figure.contenders.isPresent() && figure.column.equals(column))
+                    ? scan.where(
+                            column.orElseThrow(),
+                            Domain.union(figures.stream()
+                                    .map(figure -> figure.contenders.orElseThrow())
+                                    .toList()))
+                    : scan;
+        }
+
+        public Figure among(Optional<Domain> values) {
+            return new Figure(kind, column, values);
+        }
+
+        /** The order in which it comes first, unless it is a count. */
+        public Optional<FirstRows.Order> order() {
+            return column.filter(_ -> kind != Kind.COUNT).map(key -> new FirstRows.Order(key, kind == Kind.MAX));
+        }
+
+        private boolean isBeyond(ManifestEntry entry) {
+            return contenders.isPresent()
+                    && entry.columns().get(column.orElseThrow().field()) instanceof ColumnSummary summary
+                    && !summary.mayOverlap(column.get().cutTimes().possiblyIn(contenders.get()));
+        }
+
+        private ColumnSummary summaryOf(ManifestEntry entry) {
+            return column.isEmpty() || isBeyond(entry)
+                    ? ColumnSummary.EMPTY
+                    : entry.exactColumn(column.get().field()).orElseThrow();
+        }
+
         private boolean isKnownOf(ManifestEntry entry) {
             return column.isEmpty()
+                    || isBeyond(entry)
                     || entry.exactColumn(column.get().field())
                             .filter(this::isIn)
                             .isPresent();
@@ -56,12 +95,10 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
                     && column.orElseThrow().cutTimes().mayBeCut(type, text));
         }
 
-        private NullableValue of(long rows, Map<String, ColumnSummary> summaries) {
+        private NullableValue of(long rows, ColumnSummary summary) {
             if (column.isEmpty()) {
                 return NullableValue.of(BigintType.BIGINT, rows);
             }
-            ColumnSummary summary =
-                    Objects.requireNonNull(summaries.get(column.get().field()));
             return switch (kind) {
                 case COUNT -> NullableValue.of(BigintType.BIGINT, summary.values());
                 case MIN -> summary.lowerBound(column.get().type());
@@ -89,25 +126,19 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
 
     /** Adds up entries that this {@link #includes}. The result is empty if they have no rows. */
     public Optional<Totals> total(Iterator<ManifestEntry> entries) {
-        List<String> fields = figures.stream()
-                .flatMap(figure -> figure.column().stream())
-                .map(WeftColumn::field)
-                .distinct()
-                .toList();
         long rows = 0;
-        Map<String, ColumnSummary> summaries = new HashMap<>();
+        Map<Figure, ColumnSummary> summaries = new HashMap<>();
+        Set<Figure> distinct = Set.copyOf(figures);
         while (entries.hasNext()) {
             ManifestEntry entry = entries.next();
             rows += entry.tree().rows();
-            for (String field : fields) {
-                summaries.merge(field, entry.exactColumn(field).orElseThrow(), ColumnSummary::merge);
-            }
+            distinct.forEach(figure -> summaries.merge(figure, figure.summaryOf(entry), ColumnSummary::merge));
         }
         return rows == 0 ? Optional.empty() : Optional.of(totals(rows, summaries));
     }
 
-    private Totals totals(long rows, Map<String, ColumnSummary> summaries) {
+    private Totals totals(long rows, Map<Figure, ColumnSummary> summaries) {
         return new Totals(
-                rows, figures.stream().map(figure -> figure.of(rows, summaries)).toList());
+                rows, figures.stream().map(figure -> figure.of(rows, Objects.requireNonNull(summaries.get(figure)))).toList());
     }
 }

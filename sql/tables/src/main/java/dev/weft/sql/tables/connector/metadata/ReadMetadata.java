@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.connector.metadata;
 
+import dev.weft.sql.tables.connector.handle.FirstRows;
+import dev.weft.sql.tables.connector.read.FirstRowSearch;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.IntegerType.INTEGER;
@@ -138,6 +140,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
                         TupleDomain.all(),
                         Optional.empty(),
                         Optional.empty(),
+ Optional.empty(),
                         false))
                 .orElse(null);
     }
@@ -237,7 +240,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
         });
     }
 
-    /** Answers a {@link WholeFiles.Question}, notes what is {@link ChangeReads.Planned}, or describes a scan as a {@link SmallScan} if it is one. */
+    /** Answers a {@link WholeFiles.Question} or {@link FirstRows}, notes what is {@link ChangeReads.Planned}, or describes a scan as a {@link SmallScan} if it is one. */
     @Override
     public Optional<Object> getInfo(ConnectorSession session, ConnectorTableHandle table) {
         if (table instanceof ChangeReads.Planned plan) {
@@ -249,10 +252,18 @@ abstract class ReadMetadata implements ConnectorMetadata {
                     scan.unread(((ResolvedTable.Stored) nameResolver.source(scan)).version(), manifestTree);
             return scan.wholeFiles().flatMap(whole -> whole.total(unread.iterator()));
         }
+        if (table instanceof FirstRows wanted) {
+            // The system's own queries may read a table by shares, and a small scan is as quick as the search.
+            return scope.isInternal() || !isLarge(session, wanted.scan())
+                    ? Optional.empty()
+                    : new FirstRowSearch(scope.store(), ((ResolvedTable.Stored) nameResolver.source(wanted.scan())).version(), wanted)
+                            .answer(manifestTree)
+                            .map(Object.class::cast);
+        }
         Optional<SmallScan> small = switch (nameResolver.source(table)) {
             // The estimate reads only a few manifests, where the search for small files might read them all.
             case ResolvedTable.Stored _
-            when getTableStatistics(session, table).getRowCount().getValue() > SmallScan.ROWS_MAX -> Optional.empty();
+            when isLarge(session, table) -> Optional.empty();
             case ResolvedTable.Stored stored ->
                 SmallScan.of(manifestTree.files(stored.version().roots()).stream(
                         ((ScanHandle) table).files(stored.version(), TupleDomain.all())));
@@ -261,6 +272,10 @@ abstract class ReadMetadata implements ConnectorMetadata {
             case ResolvedTable.Provided _ -> SmallScan.NOTHING;
         };
         return small.map(Object.class::cast);
+    }
+
+    private boolean isLarge(ConnectorSession session, ConnectorTableHandle scan) {
+        return getTableStatistics(session, scan).getRowCount().getValue() > SmallScan.ROWS_MAX;
     }
 
     private TableStatistics statistics(TableVersion version, ScanHandle scan) {

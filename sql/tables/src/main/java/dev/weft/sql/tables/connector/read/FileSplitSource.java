@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.read;
 
+import dev.weft.sql.tables.connector.handle.FirstRows;
 import dev.weft.sql.spi.query.FileShare;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
@@ -54,6 +55,7 @@ final class FileSplitSource implements ConnectorSplitSource {
     private final Consumer<TupleDomain<ColumnHandle>> keysKnown;
     private final Deque<FileSplit> ready = new ArrayDeque<>();
     private boolean surveyed;
+    private boolean ended;
     private volatile boolean finished;
 
     FileSplitSource(
@@ -103,7 +105,7 @@ final class FileSplitSource implements ConnectorSplitSource {
     private synchronized List<ConnectorSplit> nextBatch(int maxSize, Predicate<ManifestEntry> filter) {
         boolean exhausted = false;
         while (ready.size() < (surveyed ? maxSize : SURVEYED_SPLITS_MAX) && !exhausted) {
-            Optional<ManifestEntry> next = cursor.next(filter);
+            Optional<ManifestEntry> next = ended ? Optional.empty() : cursor.next(filter);
             next.ifPresent(this::cut);
             exhausted = next.isEmpty();
         }
@@ -120,6 +122,11 @@ final class FileSplitSource implements ConnectorSplitSource {
 
     private void cut(ManifestEntry entry) {
         long size = entry.ref().size();
+        if (scan.end().orElse(null) instanceof FirstRows.End end && end.file().equals(entry.ref())) {
+            ended = true;
+            cut(entry, 0, end.bytes(), Math.min(end.bytes(), scan.work(entry)));
+            return;
+        }
         if (share.isEmpty()) {
             cut(entry, 0, size, scan.work(entry));
             return;

@@ -244,6 +244,10 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     }
 
     /** A statement changes one table at most. */
+    public Store store() {
+        return store;
+    }
+
     public ChangeReads changeReads() {
         return remember(ChangeReads.class, ChangeReads::new);
     }

@@ -1,5 +1,14 @@
 package dev.weft.sql.tables.parquet.read;
 
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.schema.PrimitiveType;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
+import com.google.common.collect.ListMultimap;
+import io.trino.parquet.ChunkReader;
+import io.trino.parquet.DiskRange;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -50,7 +59,7 @@ import org.apache.parquet.schema.MessageType;
 import org.joda.time.DateTimeZone;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Reads the row groups that start in a range of one Parquet file. A column is decoded only if it is asked for. */
+/** Reads the row groups that start in a range of one Parquet file. A column is fetched and decoded only if it is asked for. */
 public final class DataFileReader implements ConnectorPageSource {
     /** The column to ask for to get each row's file and its position there. No stored field has such a name. */
     public static final FileColumn ROW_ID = new FileColumn(
@@ -59,7 +68,6 @@ public final class DataFileReader implements ConnectorPageSource {
     private static final int RANGES_PER_COLUMN_MAX = 1000;
     private static final ParquetReaderOptions OPTIONS = ParquetReaderOptions.builder()
             .withMaxReadBlockSize(DataSize.of(4, DataSize.Unit.MEGABYTE))
-            .withMaxMergeDistance(DataSize.of(64, DataSize.Unit.KILOBYTE))
             .withSmallFileThreshold(DataSize.of(256, DataSize.Unit.KILOBYTE))
             // Trino's limits guard against strangers' files. Ours hold confirmed rows, which must never be refused.
             .withMaxFooterReadSize(DataSize.ofBytes(Integer.MAX_VALUE))
@@ -85,6 +93,7 @@ public final class DataFileReader implements ConnectorPageSource {
     private final RoaringBitmap deleted;
     private final ParquetDataSource source;
     private final ParquetMetadata footer;
+    private final List<RowGroupInfo> groups;
     private final ParquetReader reader;
     private long vectorRowBytes;
     private long completedRows;
@@ -124,7 +133,7 @@ public final class DataFileReader implements ConnectorPageSource {
                             .filter(schema::containsField)
                             .map(schema::getType)
                             .toList());
-            List<RowGroupInfo> groups = rowGroups(requested, start, length, asStored(predicate, columns));
+            groups = rowGroups(requested, start, length, asStored(predicate, columns));
             List<Column> stored =
                     planOutputs(bytes, file, columns, ParquetTypeUtils.getColumnIO(schema, requested), groups);
             reader = new ParquetReader(
@@ -271,8 +280,8 @@ public final class DataFileReader implements ConnectorPageSource {
         Map<List<String>, ColumnDescriptor> descriptors =
                 ParquetTypeUtils.getDescriptors(footer.getFileMetaData().getSchema(), requested);
         TupleDomain<ColumnDescriptor> usable = predicate
-                .filter((field, domain) ->
-                        descriptors.containsKey(List.of(field)) && new StoredType(domain.getType()).hasRowGroupBounds())
+                .filter((field, _) -> descriptors.containsKey(List.of(field)))
+                .transformDomains((_, wanted) -> new StoredType(wanted.getType()).forRowGroups(wanted))
                 .transformKeys(field -> descriptors.get(List.of(field)));
         return PredicateUtils.getFilteredRowGroups(
                 start,
@@ -285,6 +294,52 @@ public final class DataFileReader implements ConnectorPageSource {
                 DateTimeZone.UTC,
                 RANGES_PER_COLUMN_MAX,
                 OPTIONS);
+    }
+
+    public boolean hasGroups() {
+        return !groups.isEmpty();
+    }
+
+    /** Where its row groups start: first that with a field's least or greatest stored value, and last those without bounds. */
+    public List<Long> groupStartsBy(String field, boolean descending) {
+        Comparator<Statistics<?>> order = (left, right) -> descending
+                ? compare(left.type(), right.genericGetMax(), left.genericGetMax())
+                : compare(left.type(), left.genericGetMin(), right.genericGetMin());
+        NavigableMap<Long, Long> starts = groupStartsByFirstRow();
+        return groups.stream()
+                .sorted(Comparator.comparing(group -> boundsOf(group, field), Comparator.nullsLast(order)))
+                .map(group -> starts.get(group.fileRowOffset()))
+                .toList();
+    }
+
+    /** Where the row group of the latest page starts. */
+    public long startOfCurrentGroup() {
+        return groupStartsByFirstRow().floorEntry(reader.lastBatchStartRow()).getValue();
+    }
+
+    private NavigableMap<Long, Long> groupStartsByFirstRow() {
+        NavigableMap<Long, Long> starts = new TreeMap<>();
+        try {
+            footer.getBlocks()
+                    .forEach(group -> starts.put(
+                            group.fileRowCountOffset(), group.columns().getFirst().getStartingPos()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return starts;
+    }
+
+    private static Statistics<?> boundsOf(RowGroupInfo group, String field) {
+        return group.prunedBlockMetadata().getColumns().stream()
+                .filter(chunk -> chunk.getPath().toDotString().equals(field))
+                .<Statistics<?>>map(ColumnChunkMetadata::getStatistics)
+                .filter(bounds -> bounds != null && bounds.hasNonNullValue())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static int compare(PrimitiveType type, Object left, Object right) {
+        return type.comparator().compare(left, right);
     }
 
     @Override
@@ -350,6 +405,12 @@ public final class DataFileReader implements ConnectorPageSource {
             super(new ParquetDataSourceId(file.toString()), file.size(), OPTIONS);
             this.bytes = bytes;
             this.file = file;
+        }
+
+        @Override
+        public <K> ListMultimap<K, ChunkReader> planChunksRead(
+                ListMultimap<K, DiskRange> ranges, AggregatedMemoryContext memory) {
+            return ChunkReads.plan(this, ranges, memory);
         }
 
         @Override
