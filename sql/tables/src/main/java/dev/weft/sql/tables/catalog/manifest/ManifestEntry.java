@@ -92,7 +92,7 @@ public record ManifestEntry(
 
     /** Roughly how much heap it takes. */
     public int heapBytes() {
-        return 320 + 160 * columns.size();
+        return 320 + (columns instanceof PackedColumns packed ? packed.heapBytes() : 160 * columns.size());
     }
 
     /** How many rows were written, deleted or not. */

@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.catalog.manifest;
 
+import java.nio.ByteBuffer;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
 import com.google.common.base.Enums;
@@ -30,7 +32,6 @@ import java.util.zip.InflaterInputStream;
 record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
     private static final int FORMAT = 2;
     private static final int FORMAT_WITHOUT_ORIGINS = 1;
-    private static final int NO_KEY = 255;
 
     Manifest encode() {
         List<String> fields = entries.stream()
@@ -68,14 +69,16 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
         if (format != FORMAT && format != FORMAT_WITHOUT_ORIGINS) {
             throw new TrinoException(NOT_SUPPORTED, "This table was written by a newer version of Weft");
         }
-        try (var in = new DataInputStream(new BufferedInputStream(new InflaterInputStream(payload)))) {
-            List<String> fields = new ArrayList<>();
+        try (var packed = new InflaterInputStream(payload)) {
+            ByteBuffer bytes = ByteBuffer.wrap(packed.readAllBytes());
+            var in = new DataInputStream(new ByteBufferBackedInputStream(bytes));
+            Map<String, Integer> fields = new HashMap<>();
             for (int left = in.readInt(); left > 0; left--) {
-                fields.add(in.readUTF());
+                fields.put(in.readUTF(), fields.size());
             }
             List<ManifestEntry> entries = new ArrayList<>();
             for (FileRef child : manifest.children()) {
-                ManifestEntry entry = readEntry(in, child, fields);
+                ManifestEntry entry = readEntry(bytes, child, fields);
                 entries.add(format == FORMAT ? withOrigin(in, entry) : entry);
             }
             Map<String, byte[]> sketches = new HashMap<>();
@@ -100,32 +103,12 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
         out.writeLong(entry.tree().bytes());
         out.writeInt(entry.firstBucket());
         out.writeInt(entry.lastBucket());
-        for (String field : fields) {
-            ColumnSummary column = entry.columns().get(field);
-            out.writeBoolean(column != null);
-            if (column != null) {
-                out.writeLong(column.values());
-                out.writeLong(column.nulls());
-                out.writeLong(column.bytes());
-                writeKey(out, column.min());
-                writeKey(out, column.max());
-            }
-        }
+        PackedColumns.write(out, entry.columns(), fields);
     }
 
-    private static ManifestEntry readEntry(DataInputStream in, FileRef ref, List<String> fields) throws IOException {
-        Subtree tree = new Subtree(ref, in.readLong(), in.readLong(), in.readLong());
-        int firstBucket = in.readInt();
-        int lastBucket = in.readInt();
-        Map<String, ColumnSummary> columns = new HashMap<>();
-        for (String field : fields) {
-            if (in.readBoolean()) {
-                columns.put(
-                        field,
-                        new ColumnSummary(in.readLong(), in.readLong(), in.readLong(), readKey(in), readKey(in)));
-            }
-        }
-        return new ManifestEntry(tree, firstBucket, lastBucket, Map.copyOf(columns));
+    private static ManifestEntry readEntry(ByteBuffer in, FileRef ref, Map<String, Integer> fields) {
+        Subtree tree = new Subtree(ref, in.getLong(), in.getLong(), in.getLong());
+        return new ManifestEntry(tree, in.getInt(), in.getInt(), new PackedColumns(in, fields));
     }
 
     private static void writeOrigin(DataOutputStream out, ManifestEntry entry) throws IOException {
@@ -145,17 +128,5 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
         var origin = new FileOrigin(kind, in.readLong(), in.readLong(), in.readLong(), in.readInt());
         return new ManifestEntry(
                 entry.tree(), entry.firstBucket(), entry.lastBucket(), entry.columns(), unfinished, origin);
-    }
-
-    private static void writeKey(DataOutputStream out, byte[] key) throws IOException {
-        out.writeByte(key == null ? NO_KEY : key.length);
-        if (key != null) {
-            out.write(key);
-        }
-    }
-
-    private static byte[] readKey(DataInputStream in) throws IOException {
-        int length = in.readUnsignedByte();
-        return length == NO_KEY ? null : in.readNBytes(length);
     }
 }

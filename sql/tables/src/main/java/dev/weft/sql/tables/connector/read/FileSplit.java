@@ -1,5 +1,9 @@
 package dev.weft.sql.tables.connector.read;
 
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.Set;
+import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import com.google.common.collect.Maps;
 import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
@@ -32,10 +36,15 @@ public record FileSplit(
     /** A field whose values take less than this on average is not wide. */
     private static final long WIDE_BYTES = 64;
 
-    static Map<String, Long> rowBytesOf(ManifestEntry file) {
+    static Map<String, Long> rowBytesOf(ManifestEntry file, Optional<Set<String>> fields) {
         long rows = Math.max(1, file.storedRows());
-        return Map.copyOf(Maps.filterValues(
-                Maps.transformValues(file.columns(), column -> column.bytes() / rows), bytes -> bytes >= WIDE_BYTES));
+        Map<String, Long> wide = new HashMap<>();
+        for (String field : fields.orElseGet(file.columns()::keySet)) {
+            if (file.columns().get(field) instanceof ColumnSummary column && column.bytes() / rows >= WIDE_BYTES) {
+                wide.put(field, column.bytes() / rows);
+            }
+        }
+        return Map.copyOf(wide);
     }
 
     /** The average size of some columns of a row, vectors aside. */

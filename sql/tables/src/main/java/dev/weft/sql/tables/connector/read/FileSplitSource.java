@@ -149,7 +149,7 @@ final class FileSplitSource implements ConnectorSplitSource {
         long pieces = sizes.piecesOf(work);
         long length = Math.ceilDiv(to - from, pieces);
         List<HostAddress> hosts = holders.apply(file);
-        Map<String, Long> rowBytes = FileSplit.rowBytesOf(entry);
+        Map<String, Long> rowBytes = FileSplit.rowBytesOf(entry, scan.fields());
         for (long start = from; start < to; start += length) {
             ready.add(new FileSplit(
                     file, entry.deleted(), start, Math.min(length, to - start), work / pieces, rowBytes, hosts));
