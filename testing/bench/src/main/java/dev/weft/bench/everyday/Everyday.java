@@ -28,6 +28,7 @@ public final class Everyday implements Callable<Integer> {
         CROWD,
         SCANS,
         COUNT,
+        FEW,
         CORRECT,
         WIDE,
         LARGE,
@@ -96,6 +97,7 @@ public final class Everyday implements Callable<Integer> {
             case CROWD -> List.of(Crowds.equalJoins(site));
             case SCANS -> List.of(Crowds.differentScans(site));
             case COUNT -> List.of(Scans.count(site, files));
+            case FEW -> new FewRows(site).measure();
             case CORRECT -> new Corrections(site).measure();
             case WIDE -> List.of(Scoring.wide(site, peers));
             case LARGE -> List.of(Scoring.large(site, peers));

@@ -46,8 +46,8 @@ final class RivalChanges {
         // The statement's types may be too narrow for the rows that have come since.
         boolean readable = now.current()
                 .definition()
-                .withoutComments()
-                .equals(seen.current().definition().withoutComments());
+                .essentials()
+                .equals(seen.current().definition().essentials());
         List<Subtree> from = seen.current().roots();
         for (RecentMerge merge : merges) {
             if (differ(from, merge.before(), readable)) {

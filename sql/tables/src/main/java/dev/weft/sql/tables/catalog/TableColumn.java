@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param field its name in files and manifests, which survives renaming and is never used again
  * @param type as Trino identifies it
  * @param cutTimes is present once it has been widened
+ * @param bloomFilter whether new files get Bloom filters of its values
  */
 public record TableColumn(
         String name,
@@ -18,13 +19,14 @@ public record TableColumn(
         String type,
         boolean nullable,
         Optional<String> comment,
-        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<CutTimes> cutTimes) {
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<CutTimes> cutTimes,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bloomFilter) {
     public TableColumn(String name, String field, String type, boolean nullable, Optional<String> comment) {
-        this(name, field, type, nullable, comment, Optional.empty());
+        this(name, field, type, nullable, comment, Optional.empty(), false);
     }
 
     public TableColumn named(String newName) {
-        return new TableColumn(newName, field, type, nullable, comment, cutTimes);
+        return new TableColumn(newName, field, type, nullable, comment, cutTimes, bloomFilter);
     }
 
     public TableColumn widened(Type from, Type to) {
@@ -34,14 +36,18 @@ public record TableColumn(
                 to.getTypeId().getId(),
                 nullable,
                 comment,
-                cutTimes.or(() -> Optional.of(new CutTimes(CutTimes.lengthsIn(from)))));
+                cutTimes.or(() -> Optional.of(new CutTimes(CutTimes.lengthsIn(from)))), bloomFilter);
     }
 
     public TableColumn allowingNull() {
-        return new TableColumn(name, field, type, true, comment, cutTimes);
+        return new TableColumn(name, field, type, true, comment, cutTimes, bloomFilter);
+    }
+
+    public TableColumn withBloomFilter(boolean wanted) {
+        return new TableColumn(name, field, type, nullable, comment, cutTimes, wanted);
     }
 
     public TableColumn withComment(Optional<String> newComment) {
-        return new TableColumn(name, field, type, nullable, newComment, cutTimes);
+        return new TableColumn(name, field, type, nullable, newComment, cutTimes, bloomFilter);
     }
 }

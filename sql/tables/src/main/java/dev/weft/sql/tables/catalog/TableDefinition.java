@@ -25,6 +25,10 @@ public record TableDefinition(
                 .toList();
     }
 
+    public List<String> bloomFilterFields() {
+        return columns.stream().filter(TableColumn::bloomFilter).map(TableColumn::field).toList();
+    }
+
     public List<String> namesOf(List<String> fields) {
         return fields.stream().map(field -> columns.get(indexOf(field)).name()).toList();
     }
@@ -43,9 +47,10 @@ public record TableDefinition(
                 .toList());
     }
 
-    TableDefinition withoutComments() {
+    /** Leaves out comments and Bloom filters, which change no row. */
+    TableDefinition essentials() {
         return withColumns(columns.stream()
-                        .map(column -> column.withComment(Optional.empty()))
+                        .map(column -> column.withComment(Optional.empty()).withBloomFilter(false))
                         .toList())
                 .withComment(Optional.empty());
     }

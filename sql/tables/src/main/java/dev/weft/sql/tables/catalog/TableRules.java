@@ -119,12 +119,12 @@ public final class TableRules {
         TableVersion next =
                 new TableVersion(table.current().number() + 1, change.commitDate(), operation, definition, roots);
         long changedAt = operation.changesRows() ? next.number() : table.changedAt();
-        boolean onlyComments = operation == TableOperation.ALTER
+        boolean sameRows = operation == TableOperation.ALTER
                 && roots.equals(table.current().roots())
                 && definition
-                        .withoutComments()
-                        .equals(table.current().definition().withoutComments());
-        Optional<String> sameAs = Optional.of(table.content()).filter(_ -> onlyComments);
+                        .essentials()
+                        .equals(table.current().definition().essentials());
+        Optional<String> sameAs = Optional.of(table.content()).filter(_ -> sameRows);
         succeed(
                 change,
                 name,

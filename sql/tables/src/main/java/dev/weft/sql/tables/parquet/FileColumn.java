@@ -5,10 +5,18 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import io.trino.parquet.metadata.ParquetMetadata;
 import io.trino.spi.type.Type;
 
-/** A column as files know it. */
-public record FileColumn(String field, Type type, CutTimes cutTimes) {
+/**
+ * A column as files know it.
+ *
+ * @param bloomFilter matters only to a writer
+ */
+public record FileColumn(String field, Type type, CutTimes cutTimes, boolean bloomFilter) {
     public FileColumn(String field, Type type) {
-        this(field, type, CutTimes.NEVER_WIDENED);
+        this(field, type, CutTimes.NEVER_WIDENED, false);
+    }
+
+    public FileColumn withBloomFilter(boolean wanted) {
+        return new FileColumn(field, type, cutTimes, wanted);
     }
 
     /** How to read it from the file that has this footer. */

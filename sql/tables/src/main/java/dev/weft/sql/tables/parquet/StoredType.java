@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.parquet;
 
+import io.trino.spi.type.UuidType;
+import io.trino.spi.type.TypeUtils;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.ValueSet;
@@ -89,8 +91,16 @@ public final class StoredType {
         return switch (logical) {
             case TimestampType time when time.isShort() -> asStoredLongs(wanted, 0);
             case TimestampWithTimeZoneType time when time.isShort() -> asStoredLongs(wanted, ZONE_BITS);
+            case UuidType _ when wanted.getValues().isDiscreteSet() -> asStoredValues(wanted);
             default -> Domain.all(stored);
         };
+    }
+
+    private Domain asStoredValues(Domain wanted) {
+        List<Object> values = wanted.getValues().getDiscreteSet().stream()
+                .map(value -> TypeUtils.readNativeValue(stored, encode(TypeUtils.writeNativeValue(logical, value)), 0))
+                .toList();
+        return Domain.multipleValues(stored, values, wanted.isNullAllowed());
     }
 
     private Domain asStoredLongs(Domain wanted, long ignoredBits) {

@@ -14,7 +14,7 @@ public record WeftColumn(String name, String field, Type type, CutTimes cutTimes
     }
 
     public FileColumn inFile() {
-        return new FileColumn(field, type, cutTimes);
+        return new FileColumn(field, type, cutTimes, false);
     }
 
     /** The column of stubs that can stand in for this one, if this is a stored column of vectors. */

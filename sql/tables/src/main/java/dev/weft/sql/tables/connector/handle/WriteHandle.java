@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.connector.handle;
 
+import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
@@ -28,6 +29,13 @@ public record WriteHandle(
         implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle {
     public TableDefinition definition() {
         return table.current().definition();
+    }
+
+    public List<FileColumn> fileColumns() {
+        List<String> filtered = definition().bloomFilterFields();
+        return columns.stream()
+                .map(column -> column.inFile().withBloomFilter(filtered.contains(column.field())))
+                .toList();
     }
 
     @Override

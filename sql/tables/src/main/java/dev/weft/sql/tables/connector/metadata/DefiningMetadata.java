@@ -173,10 +173,15 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
     @Override
     public void setTableProperties(
             ConnectorSession session, ConnectorTableHandle table, Map<String, Optional<Object>> properties) {
+        if (properties.keySet().equals(Set.of(TableDefinitions.BLOOM_FILTER_COLUMNS))) {
+            redefine(table, definition -> TableDefinitions.withBloomFilters(
+                    definition, definitions.columns(definition), properties.get(TableDefinitions.BLOOM_FILTER_COLUMNS)));
+            return;
+        }
         if (!properties.keySet().equals(Set.of(TableDefinitions.KEEP_VERSIONS))) {
             throw new TrinoException(
                     NOT_SUPPORTED,
-                    "Only keep_versions can be altered; use CREATE OR REPLACE TABLE to change the layout");
+                    "Only keep_versions or bloom_filter_columns can be altered, one at a time; use CREATE OR REPLACE TABLE to change the layout");
         }
         int count = TableDefinitions.keepVersions(properties.get(TableDefinitions.KEEP_VERSIONS));
         change(table, (change, stored) -> TableRules.keepVersions(change, stored.name(), stored.table(), count));

@@ -1,5 +1,8 @@
 package dev.weft.sql.tables.connector.metadata;
 
+import java.util.function.Predicate;
+import dev.weft.sql.tables.parquet.BloomFilters;
+import dev.weft.sql.tables.parquet.Vectors;
 import static io.trino.spi.StandardErrorCode.INVALID_TABLE_PROPERTY;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -37,6 +40,7 @@ import java.util.regex.Pattern;
 /** Translates between Trino's description of a table, with its properties, and our own. */
 public final class TableDefinitions {
     static final String KEEP_VERSIONS = "keep_versions";
+    static final String BLOOM_FILTER_COLUMNS = "bloom_filter_columns";
     private static final String PARTITIONED_BY = "partitioned_by";
     private static final String BUCKETED_BY = "bucketed_by";
     private static final String BUCKET_COUNT = "bucket_count";
@@ -55,6 +59,10 @@ public final class TableDefinitions {
             // do not use them. Give them to a large table whose rows are looked up by a key. See
             // journal/table-format.md, and docs/tables.md for the advice.
             columnList(BUCKETED_BY, "Columns whose hash picks a row's bucket"),
+            // A lookup in such a column reads a byte a row, and one row group in thirty. They are off because they take that
+            // byte on disk too. Name a key that is looked up, and that neither orders nor buckets the rows. See
+            // journal/stopping-early.md.
+            columnList(BLOOM_FILTER_COLUMNS, "Columns in which single values are looked up"),
             PropertyMetadata.integerProperty(
                     BUCKET_COUNT,
                     "The number of buckets",
@@ -105,12 +113,26 @@ public final class TableDefinitions {
             throw new TrinoException(
                     INVALID_TABLE_PROPERTY, "Give both %s and %s, or neither".formatted(BUCKETED_BY, BUCKET_COUNT));
         }
-        return new TableDefinition(
+        var plain = new TableDefinition(
                 columns,
                 layoutFields(table, columns, PARTITIONED_BY),
                 bucketedBy,
                 bucketCount == null ? 1 : bucketCount,
                 table.getComment());
+        return withBloomFilters(plain, table.getColumns(), Optional.ofNullable(table.getProperties().get(BLOOM_FILTER_COLUMNS)));
+    }
+
+    /** @param columns the table's, in their order */
+    static TableDefinition withBloomFilters(TableDefinition table, List<ColumnMetadata> columns, Optional<Object> names) {
+        List<String> fields = fields(
+                BLOOM_FILTER_COLUMNS, (List<?>) names.orElse(List.of()), columns, table.columns(), BloomFilters::supports);
+        if (!fields.isEmpty() && columns.stream().anyMatch(column -> column.getType().equals(Vectors.TYPE))) {
+            throw new TrinoException(
+                    INVALID_TABLE_PROPERTY, "A table with an ARRAY(REAL) cannot have %s; use buckets".formatted(BLOOM_FILTER_COLUMNS));
+        }
+        return table.withColumns(table.columns().stream()
+                .map(column -> column.withBloomFilter(fields.contains(column.field())))
+                .toList());
     }
 
     /** Defines a column that is added later. Its field differs from that of any column that the table has ever had. */
@@ -159,6 +181,9 @@ public final class TableDefinitions {
             properties.put(BUCKETED_BY, definition.namesOf(definition.bucketedBy()));
             properties.put(BUCKET_COUNT, definition.bucketCount());
         }
+        if (!definition.bloomFilterFields().isEmpty()) {
+            properties.put(BLOOM_FILTER_COLUMNS, definition.namesOf(definition.bloomFilterFields()));
+        }
         if (stored.table().keepVersions() != KEEP_VERSIONS_DEFAULT) {
             properties.put(KEEP_VERSIONS, stored.table().keepVersions());
         }
@@ -181,16 +206,21 @@ public final class TableDefinitions {
     }
 
     private static List<String> layoutFields(ConnectorTableMetadata table, List<TableColumn> columns, String property) {
+        return fields(property, (List<?>) table.getProperties().getOrDefault(property, List.of()), table.getColumns(), columns, ValueHash::supports);
+    }
+
+    private static List<String> fields(
+            String property, List<?> named, List<ColumnMetadata> described, List<TableColumn> columns, Predicate<Type> suits) {
         List<String> names = columns.stream().map(TableColumn::name).toList();
         List<String> fields = new ArrayList<>();
-        for (Object name : (List<?>) table.getProperties().getOrDefault(property, List.of())) {
+        for (Object name : named) {
             int index = names.indexOf(String.valueOf(name).toLowerCase(Locale.ENGLISH));
             if (index < 0) {
                 throw new TrinoException(
                         INVALID_TABLE_PROPERTY, "%s names '%s', which is not a column".formatted(property, name));
             }
-            Type type = table.getColumns().get(index).getType();
-            if (!ValueHash.supports(type)) {
+            Type type = described.get(index).getType();
+            if (!suits.test(type)) {
                 throw new TrinoException(
                         INVALID_TABLE_PROPERTY,
                         "%s cannot use '%s', which is of type %s".formatted(property, name, type.getDisplayName()));

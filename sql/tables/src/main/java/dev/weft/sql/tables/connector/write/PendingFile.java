@@ -8,7 +8,7 @@ import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.RowMoves;
 import dev.weft.sql.tables.catalog.manifest.Subtree;
-import dev.weft.sql.tables.connector.handle.WeftColumn;
+import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.write.DataFileWriter;
 import dev.weft.store.FileRef;
 import io.airlift.stats.cardinality.HyperLogLog;
@@ -33,7 +33,7 @@ final class PendingFile implements AutoCloseable {
     private static final int WHOLE_PAGE_BYTES_MAX = 16 << 20;
 
     private final boolean forLookups;
-    private final List<WeftColumn> columns;
+    private final List<FileColumn> columns;
     private final FileOrigin origin;
     private final DataFileWriter.Destination destination;
     private final List<ColumnSummarizer> summaries;
@@ -47,7 +47,7 @@ final class PendingFile implements AutoCloseable {
 
     /** @param traced whether its pages end in one more channel, which has each row's {@link RowMoves#source} */
     PendingFile(
-            List<WeftColumn> columns,
+            List<FileColumn> columns,
             boolean forLookups,
             boolean traced,
             FileOrigin origin,
@@ -64,7 +64,7 @@ final class PendingFile implements AutoCloseable {
         this.batch = new PageBuilder(
                 8,
                 Stream.concat(
-                                columns.stream().map(WeftColumn::type),
+                                columns.stream().map(FileColumn::type),
                                 moves.stream().map(_ -> BIGINT))
                         .toList());
     }
@@ -149,7 +149,7 @@ final class PendingFile implements AutoCloseable {
 
     private void write(Page page) {
         if (writer == null) {
-            writer = new DataFileWriter(columns.stream().map(WeftColumn::inFile).toList(), forLookups, destination);
+            writer = new DataFileWriter(columns, forLookups, destination);
         }
         writer.write(page.getColumns(IntStream.range(0, columns.size()).toArray()));
         moves.ifPresent(recorder -> {

@@ -265,7 +265,7 @@ final class TableSink implements ConnectorPageSink {
         pending.computeIfAbsent(
                         slot,
                         _ -> new PendingFile(
-                                write.columns(),
+                                write.fileColumns(),
                                 !write.definition().bucketedBy().isEmpty(),
                                 write.operation() == TableOperation.OPTIMIZE,
                                 origin,

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.parquet.read;
 
+import dev.weft.sql.tables.parquet.BloomFilters;
 import java.util.Comparator;
 import java.util.TreeMap;
 import java.util.NavigableMap;
@@ -293,7 +294,10 @@ public final class DataFileReader implements ConnectorPageSource {
                 descriptors,
                 DateTimeZone.UTC,
                 RANGES_PER_COLUMN_MAX,
-                OPTIONS);
+                ParquetReaderOptions.builder(OPTIONS)
+                        .withBloomFilter(usable.getDomains().orElse(Map.of()).entrySet().stream()
+                                .allMatch(wanted -> BloomFilters.hashesAlike(wanted.getKey(), wanted.getValue().getType())))
+                        .build());
     }
 
     public boolean hasGroups() {

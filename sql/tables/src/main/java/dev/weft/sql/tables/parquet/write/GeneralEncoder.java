@@ -1,5 +1,10 @@
 package dev.weft.sql.tables.parquet.write;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import com.google.common.collect.Maps;
+import io.trino.spi.type.VarcharType;
+import dev.weft.sql.tables.parquet.BloomFilters;
 import com.google.common.io.CountingOutputStream;
 import dev.weft.sql.tables.parquet.CutTimes;
 import dev.weft.sql.tables.parquet.FileColumn;
@@ -23,9 +28,13 @@ import org.apache.parquet.schema.MessageType;
 final class GeneralEncoder implements Encoder {
     private static final int SHORT_PAGE_VALUES = 2048;
 
+    /** Bloom filters stay in memory until the file ends, at up to twice their size. Each counts as this many chunks, so a file has at most 128. */
+    private static final int CHUNKS_PER_FILTER = FILE_CHUNKS / 128;
+
     private final List<StoredType> types;
     private final MessageType schema;
     private final int leaves;
+    private final int filters;
     private final CountingOutputStream out;
     private final ParquetWriter writer;
     private long rows;
@@ -55,11 +64,15 @@ final class GeneralEncoder implements Encoder {
                 false);
         schema = converter.getMessageType();
         leaves = schema.getColumns().size();
+        Set<String> filtered = columns.stream().filter(FileColumn::bloomFilter).map(FileColumn::field).collect(Collectors.toSet());
+        filters = filtered.size();
+        options.setBloomFilterColumns(filtered).setMaxBloomFilterSize(DataSize.ofBytes(BloomFilters.BYTES_MAX));
         this.out = new CountingOutputStream(out);
         writer = new ParquetWriter(
                 this.out,
                 schema,
-                converter.getPrimitiveTypes(),
+                // Trino gives no filter to a text whose length is limited.
+                Maps.transformValues(converter.getPrimitiveTypes(), type -> type instanceof VarcharType ? VarcharType.VARCHAR : type),
                 options.setMaxRowGroupRowCount(GROUP_ROWS).build(),
                 CompressionCodec.SNAPPY,
                 CutTimes.STRICT_WRITER,
@@ -83,7 +96,11 @@ final class GeneralEncoder implements Encoder {
      */
     @Override
     public long chunks() {
-        return leaves * Math.max(flushes, rows / GROUP_ROWS);
+        return (leaves + (long) CHUNKS_PER_FILTER * filters) * endedGroups();
+    }
+
+    private long endedGroups() {
+        return Math.max(flushes, rows / GROUP_ROWS);
     }
 
     @Override
@@ -93,7 +110,7 @@ final class GeneralEncoder implements Encoder {
 
     @Override
     public long heapBytes() {
-        return writer.getRetainedBytes();
+        return writer.getRetainedBytes() + (endedGroups() + 1) * filters * 2 * BloomFilters.BYTES_MAX;
     }
 
     @Override
