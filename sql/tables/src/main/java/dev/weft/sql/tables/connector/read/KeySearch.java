@@ -73,7 +73,9 @@ final class KeySearch implements ConnectorPageSource {
                 matches[count++] = row;
             }
         }
-        return count == 0 ? null : SourcePage.create(page.getPage().copyPositions(matches, 0, count));
+        // The other columns stay unread, since the rest of the condition may yet drop these rows.
+        page.selectPositions(matches, 0, count);
+        return count == 0 ? null : page;
     }
 
     private boolean isKey(Block keys, int row) {
