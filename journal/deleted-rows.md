@@ -87,7 +87,7 @@ Times are medians of five, and bytes are those of the store's new files in a sec
 - The scan's ratio is 1.2 by the clock and 1.05 by processor time. This machine cannot tell which is nearer the truth. Nothing has been tuned: each column of a page with a deleted row is copied once.
 - Lookups and appends were not timed against the old code.
 - We first took the bytes from the kernel's count for the node's process. That gave 2 to 3 MB for any statement, a thousand times the new files, so it measures something else.
-- **A cost:** `min` and `max` read every file that has a deleted row, since its bound may be gone. After 1,300 scattered corrections `max(read_at)` took 1.2 s, and `count(*)` 0.1. A file could be skipped if another's whole range beats its bound. That is not built.
+- **A cost:** `min` and `max` read every file that has a deleted row, since its bound may be gone. After 1,300 scattered corrections `max(read_at)` took 1.2 s, and `count(*)` 0.1. That has since been [cured](stopping-early.md).
 
 The night in small: a table of 3,000 partitions took 80 `MERGE`s of 1,000 scattered rows, beside 130 appends and a second client's 28 `MERGE`s of other keys. None met a conflict, and the sums were right. The first took 1.4 s and the last 0.6.
 One wrote about 45 kB, and up to 480 kB with the merges that ran beside it. The table ended with 3,028 files.

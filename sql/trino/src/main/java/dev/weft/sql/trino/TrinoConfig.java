@@ -135,8 +135,9 @@ final class TrinoConfig {
         // Pruning would have a gateway free the connectors of dropped catalogs on all nodes. Leave it off, since each
         // node shuts down its own unused connectors. See journal/attached-catalogs.md.
         set("catalog.prune.enabled", false);
-        // Gzip makes results about five times smaller. It is off because it doubles the time of a large one. Turn it on
-        // where clients' links carry less than about 100 Mbit/s. See journal/stopping-early.md.
+        // Gzip makes results about four times smaller. It is off because a large one takes two to three times as long.
+        // Turn it on
+        // where clients' links carry less than about 50 Mbit/s. See journal/stopping-early.md.
         set("http-server.compression.enabled", false);
         set("query.max-history", 100);
         set("query.min-expire-age", "10s");

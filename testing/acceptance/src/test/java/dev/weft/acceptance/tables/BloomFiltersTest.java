@@ -42,7 +42,10 @@ final class BloomFiltersTest {
                 INSERT INTO parcels SELECT id, %s, %s, %s
                 FROM (SELECT 1000 * a + b AS id FROM UNNEST(sequence(0, %d)) s(a), UNNEST(sequence(0, 999)) t(b))""".formatted(key("small", "id"), key("code", "id"), key("token", "id"), ROWS / 1000 - 1));
         var random = new Random(1);
-        KEYS.keySet().stream().sorted().forEach(column -> assertThat(fewestRowsRead(column, random)).as(column).isLessThan(ROWS / 2));
+        KEYS.keySet().stream()
+                .sorted()
+                .forEach(column ->
+                        assertThat(fewestRowsRead(column, random)).as(column).isLessThan(ROWS / 2));
 
         sql.execute("ALTER TABLE parcels ALTER COLUMN small SET DATA TYPE bigint");
         sql.execute("ALTER TABLE parcels ALTER COLUMN code SET DATA TYPE varchar");

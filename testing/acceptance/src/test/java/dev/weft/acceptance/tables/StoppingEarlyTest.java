@@ -125,10 +125,12 @@ final class StoppingEarlyTest {
         String limit = pick(List.of("", "OFFSET 70 "), random) + "LIMIT " + pick(List.of(1, 10, 3000), random);
         String shown = key.equals("zoned") ? "to_unixtime(%s(zoned))" : "%s(" + key + ")";
         return switch (random.nextInt(6)) {
-            case 0 -> "SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM %s LIMIT "
-                    + pick(List.of(1, 5000, 140_000), random) + ")";
+            case 0 ->
+                "SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM %s LIMIT "
+                        + pick(List.of(1, 5000, 140_000), random) + ")";
             case 1 -> "SELECT " + shown.formatted(pick(List.of("min", "max"), random)) + " FROM %s";
-            case 2 -> "SELECT count(*), max(id), " + shown.formatted("min") + ", " + shown.formatted("max") + " FROM %s";
+            case 2 ->
+                "SELECT count(*), max(id), " + shown.formatted("min") + ", " + shown.formatted("max") + " FROM %s";
             default -> "SELECT id, id + 1 FROM %s ORDER BY " + order + ", id * 31 %% 7, id " + limit;
         };
     }

@@ -1,7 +1,7 @@
 package dev.weft.bench.everyday;
 
-import io.trino.jdbc.TrinoResultSet;
 import dev.weft.harness.Sql;
+import io.trino.jdbc.TrinoResultSet;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -29,10 +29,22 @@ final class FewRows {
                 SELECT *, %s AS tracking_number FROM %s WHERE reading_id %% 4 = 0""".formatted(TRACKING_NUMBER.formatted("reading_id"), readings));
         long id = last / 8 * 4;
         return List.of(
-                row("A lookup by a Bloom filter", "SELECT * FROM tracked WHERE tracking_number = " + TRACKING_NUMBER.formatted(id), 1, id),
+                row(
+                        "A lookup by a Bloom filter",
+                        "SELECT * FROM tracked WHERE tracking_number = " + TRACKING_NUMBER.formatted(id),
+                        1,
+                        id),
                 row("`LIMIT 10`", "SELECT * FROM %s LIMIT 10".formatted(readings), 10, -1),
-                row("The newest 100", "SELECT * FROM %s ORDER BY read_at DESC LIMIT 100".formatted(readings), 100, last),
-                row("A filter that matches nothing", "SELECT * FROM %s WHERE humidity_pct = 55.55".formatted(readings), 0, -1));
+                row(
+                        "The newest 100",
+                        "SELECT * FROM %s ORDER BY read_at DESC LIMIT 100".formatted(readings),
+                        100,
+                        last),
+                row(
+                        "A filter that matches nothing",
+                        "SELECT * FROM %s WHERE humidity_pct = 55.55".formatted(readings),
+                        0,
+                        -1));
     }
 
     /** @param first the first row's id, or -1 if any will do */
@@ -55,6 +67,7 @@ final class FewRows {
                 throw new IllegalStateException(e);
             }
         });
-        return Row.alone(work, String.format(Locale.ROOT, "%s, %.1f MB read", times, Times.quantile(megabytes, 0.5)), answers);
+        return Row.alone(
+                work, String.format(Locale.ROOT, "%s, %.1f MB read", times, Times.quantile(megabytes, 0.5)), answers);
     }
 }

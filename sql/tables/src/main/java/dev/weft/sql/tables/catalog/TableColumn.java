@@ -20,7 +20,7 @@ public record TableColumn(
         boolean nullable,
         Optional<String> comment,
         @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<CutTimes> cutTimes,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bloomFilter) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bloomFilter) {
     public TableColumn(String name, String field, String type, boolean nullable, Optional<String> comment) {
         this(name, field, type, nullable, comment, Optional.empty(), false);
     }
@@ -36,7 +36,8 @@ public record TableColumn(
                 to.getTypeId().getId(),
                 nullable,
                 comment,
-                cutTimes.or(() -> Optional.of(new CutTimes(CutTimes.lengthsIn(from)))), bloomFilter);
+                cutTimes.or(() -> Optional.of(new CutTimes(CutTimes.lengthsIn(from)))),
+                bloomFilter);
     }
 
     public TableColumn allowingNull() {

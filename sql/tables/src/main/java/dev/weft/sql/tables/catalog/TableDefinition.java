@@ -26,7 +26,10 @@ public record TableDefinition(
     }
 
     public List<String> bloomFilterFields() {
-        return columns.stream().filter(TableColumn::bloomFilter).map(TableColumn::field).toList();
+        return columns.stream()
+                .filter(TableColumn::bloomFilter)
+                .map(TableColumn::field)
+                .toList();
     }
 
     public List<String> namesOf(List<String> fields) {

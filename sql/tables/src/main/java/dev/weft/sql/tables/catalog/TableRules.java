@@ -121,9 +121,7 @@ public final class TableRules {
         long changedAt = operation.changesRows() ? next.number() : table.changedAt();
         boolean sameRows = operation == TableOperation.ALTER
                 && roots.equals(table.current().roots())
-                && definition
-                        .essentials()
-                        .equals(table.current().definition().essentials());
+                && definition.essentials().equals(table.current().definition().essentials());
         Optional<String> sameAs = Optional.of(table.content()).filter(_ -> sameRows);
         succeed(
                 change,

@@ -21,7 +21,8 @@ public final class BloomFilters {
     private BloomFilters() {}
 
     public static boolean supports(Type type) {
-        return type instanceof VarcharType || List.of(INTEGER, BIGINT, UUID, VARBINARY).contains(type);
+        return type instanceof VarcharType
+                || List.of(INTEGER, BIGINT, UUID, VARBINARY).contains(type);
     }
 
     /** Whether a stored column's filter may be asked for values of a type. A number's hash depends on its width, which a widening changes. */
@@ -29,6 +30,7 @@ public final class BloomFilters {
         PrimitiveTypeName width = stored.getPrimitiveType().getPrimitiveTypeName();
         return type.equals(BIGINT)
                 ? width == PrimitiveTypeName.INT64
-                : width == PrimitiveTypeName.INT32 || !List.of(TINYINT, SMALLINT, INTEGER).contains(type);
+                : width == PrimitiveTypeName.INT32
+                        || !List.of(TINYINT, SMALLINT, INTEGER).contains(type);
     }
 }

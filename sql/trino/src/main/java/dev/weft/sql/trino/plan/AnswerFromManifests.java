@@ -6,14 +6,12 @@ import static io.trino.sql.analyzer.TypeDescriptorProvider.fromTypes;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
-import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WholeFiles;
 import dev.weft.sql.tables.connector.handle.WholeFiles.Figure;
 import dev.weft.sql.tables.connector.handle.WholeFiles.Kind;
 import dev.weft.sql.tables.connector.handle.WholeFiles.Totals;
 import io.trino.metadata.GlobalFunctionCatalog;
 import io.trino.metadata.ResolvedFunction;
-import io.trino.metadata.TableHandle;
 import io.trino.spi.function.CatalogSchemaFunctionName;
 import io.trino.spi.function.OperatorType;
 import io.trino.sql.PlannerContext;
@@ -21,7 +19,6 @@ import io.trino.sql.ir.Booleans;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
-import io.trino.sql.ir.IrUtils;
 import io.trino.sql.ir.Reference;
 import io.trino.sql.ir.Row;
 import io.trino.sql.planner.DomainTranslator;
@@ -30,21 +27,17 @@ import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.AggregationNode.Aggregation;
 import io.trino.sql.planner.plan.Assignments;
-import io.trino.sql.planner.plan.FilterNode;
 import io.trino.sql.planner.plan.MergeWriterNode;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.TableFinishNode;
-import io.trino.sql.planner.plan.TableScanNode;
 import io.trino.sql.planner.plan.UnionNode;
 import io.trino.sql.planner.plan.ValuesNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Takes the {@link WholeFiles} out of the scan under a deletion, or under counts, minima and maxima without groups. What the manifests say of
@@ -104,7 +97,8 @@ record AnswerFromManifests(PlannerContext planner, StopEarly early) implements P
     /** Looks among the files that would be read, such as those with deleted rows, for values that each extreme must reach. */
     private List<Figure> withContenders(List<Figure> figures, Selection rows, Context context) {
         Optional<ScanHandle> rest = wholeFiles(rows, figures, context).map(rows.handle()::without);
-        long extremes = figures.stream().filter(figure -> figure.kind() != Kind.COUNT).count();
+        long extremes =
+                figures.stream().filter(figure -> figure.kind() != Kind.COUNT).count();
         if (extremes > SEARCHES_MAX || (rest.isEmpty() && extremes < figures.size())) {
             return figures;
         }
@@ -129,7 +123,8 @@ record AnswerFromManifests(PlannerContext planner, StopEarly early) implements P
                         call.getArguments().stream()
                                 .findFirst()
                                 .map(Symbol::from)
-                                .map(rows::column), Optional.empty()));
+                                .map(rows::column),
+                        Optional.empty()));
     }
 
     private static Optional<Kind> kind(Aggregation call) {

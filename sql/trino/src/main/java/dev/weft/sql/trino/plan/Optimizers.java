@@ -59,7 +59,9 @@ public final class Optimizers implements PlanOptimizersFactory {
         var dealRows = new DealRows(statistics, nodes);
         var twins = new Twins(metadata);
         var stopEarly = new StopEarly(metadata, compiler);
-        optimizers.addAll(indexOf("OptimizeWritesAndScanPartitioning", optimizers) + 1, List.of(new AnswerFromManifests(planner, stopEarly), stopEarly));
+        optimizers.addAll(
+                indexOf("OptimizeWritesAndScanPartitioning", optimizers) + 1,
+                List.of(new AnswerFromManifests(planner, stopEarly), stopEarly));
         optimizers.add(
                 indexOf("DetermineJoinDistributions", optimizers) + 1,
                 new TellConditions(metadata, statistics, compiler));

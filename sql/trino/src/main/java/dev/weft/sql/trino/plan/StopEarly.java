@@ -11,7 +11,6 @@ import io.trino.Session;
 import io.trino.metadata.Metadata;
 import io.trino.operator.project.PageFilter;
 import io.trino.operator.project.SelectedPositions;
-import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SortOrder;
 import io.trino.spi.connector.SourcePage;
@@ -116,12 +115,13 @@ record StopEarly(Metadata metadata, PageFunctionCompiler compiler) implements Pl
                 () -> compiler.compileFilter(condition, Maps.toMap(columns, columns::indexOf), Optional.empty())
                         .get());
         return page -> {
-                PageFilter filter = compiled.get();
-                SelectedPositions rows = filter.filter(session, filter.getInputChannels().getInputChannels(page));
-                int end = rows.getOffset() + rows.size();
-                return rows.isList()
-                        ? Arrays.copyOfRange(rows.getPositions(), rows.getOffset(), end)
-                        : IntStream.range(rows.getOffset(), end).toArray();
+            PageFilter filter = compiled.get();
+            SelectedPositions rows =
+                    filter.filter(session, filter.getInputChannels().getInputChannels(page));
+            int end = rows.getOffset() + rows.size();
+            return rows.isList()
+                    ? Arrays.copyOfRange(rows.getPositions(), rows.getOffset(), end)
+                    : IntStream.range(rows.getOffset(), end).toArray();
         };
     }
 }

@@ -1,14 +1,12 @@
 package dev.weft.sql.tables.catalog.manifest;
 
-import java.nio.ByteBuffer;
-import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import com.google.common.base.Enums;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
 import io.trino.spi.TrinoException;
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +14,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -37,7 +37,8 @@ final class PackedColumns extends AbstractMap<String, ColumnSummary> {
         bytes = Arrays.copyOfRange(in.array(), start, in.position());
     }
 
-    static void write(DataOutput out, Map<String, ColumnSummary> columns, Collection<String> fields) throws IOException {
+    static void write(DataOutput out, Map<String, ColumnSummary> columns, Collection<String> fields)
+            throws IOException {
         for (String field : fields) {
             ColumnSummary column = columns.get(field);
             out.writeBoolean(column != null);

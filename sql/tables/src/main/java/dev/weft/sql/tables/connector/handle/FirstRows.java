@@ -14,7 +14,11 @@ import java.util.function.Function;
  * @param matches takes a page that begins with these columns, and gives the positions of the rows that meet the condition
  */
 public record FirstRows(
-        ScanHandle scan, long count, Optional<Order> order, List<WeftColumn> columns, Function<SourcePage, int[]> matches)
+        ScanHandle scan,
+        long count,
+        Optional<Order> order,
+        List<WeftColumn> columns,
+        Function<SourcePage, int[]> matches)
         implements ConnectorTableHandle {
 
     public record Order(WeftColumn key, boolean descending) {}

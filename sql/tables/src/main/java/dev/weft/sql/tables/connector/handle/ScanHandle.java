@@ -1,6 +1,5 @@
 package dev.weft.sql.tables.connector.handle;
 
-import io.trino.spi.predicate.Domain;
 import dev.weft.sql.tables.catalog.FileFilter;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
@@ -10,6 +9,7 @@ import dev.weft.sql.tables.parquet.read.VectorStubs;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.TupleDomain;
 import java.util.Map;
 import java.util.Optional;

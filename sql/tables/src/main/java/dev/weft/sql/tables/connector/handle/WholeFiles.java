@@ -1,11 +1,10 @@
 package dev.weft.sql.tables.connector.handle;
 
-import java.util.Set;
-import io.trino.spi.predicate.Domain;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import io.airlift.slice.Slice;
 import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.NullableValue;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.BigintType;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The files that a scan leaves unread, because the manifests prove that all their rows meet the statement's condition, and hold all
@@ -139,6 +139,9 @@ public record WholeFiles(TupleDomain<WeftColumn> condition, List<Figure> figures
 
     private Totals totals(long rows, Map<Figure, ColumnSummary> summaries) {
         return new Totals(
-                rows, figures.stream().map(figure -> figure.of(rows, Objects.requireNonNull(summaries.get(figure)))).toList());
+                rows,
+                figures.stream()
+                        .map(figure -> figure.of(rows, Objects.requireNonNull(summaries.get(figure))))
+                        .toList());
     }
 }

@@ -1,9 +1,9 @@
 package dev.weft.sql.tables.connector.handle;
 
-import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
+import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.store.Lease;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
 import io.trino.spi.connector.ConnectorMergeTableHandle;

@@ -174,8 +174,12 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
     public void setTableProperties(
             ConnectorSession session, ConnectorTableHandle table, Map<String, Optional<Object>> properties) {
         if (properties.keySet().equals(Set.of(TableDefinitions.BLOOM_FILTER_COLUMNS))) {
-            redefine(table, definition -> TableDefinitions.withBloomFilters(
-                    definition, definitions.columns(definition), properties.get(TableDefinitions.BLOOM_FILTER_COLUMNS)));
+            redefine(
+                    table,
+                    definition -> TableDefinitions.withBloomFilters(
+                            definition,
+                            definitions.columns(definition),
+                            properties.get(TableDefinitions.BLOOM_FILTER_COLUMNS)));
             return;
         }
         if (!properties.keySet().equals(Set.of(TableDefinitions.KEEP_VERSIONS))) {

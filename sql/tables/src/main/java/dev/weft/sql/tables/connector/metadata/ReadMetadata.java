@@ -1,7 +1,5 @@
 package dev.weft.sql.tables.connector.metadata;
 
-import dev.weft.sql.tables.connector.handle.FirstRows;
-import dev.weft.sql.tables.connector.read.FirstRowSearch;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.IntegerType.INTEGER;
@@ -17,9 +15,11 @@ import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.Statistics;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
 import dev.weft.sql.tables.connector.handle.ChangeReads;
+import dev.weft.sql.tables.connector.handle.FirstRows;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WholeFiles;
+import dev.weft.sql.tables.connector.read.FirstRowSearch;
 import dev.weft.sql.tables.connector.read.SmallScan;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.sql.tables.connector.scope.NameResolver;
@@ -140,7 +140,7 @@ abstract class ReadMetadata implements ConnectorMetadata {
                         TupleDomain.all(),
                         Optional.empty(),
                         Optional.empty(),
- Optional.empty(),
+                        Optional.empty(),
                         false))
                 .orElse(null);
     }
@@ -256,14 +256,16 @@ abstract class ReadMetadata implements ConnectorMetadata {
             // The system's own queries may read a table by shares, and a small scan is as quick as the search.
             return scope.isInternal() || !isLarge(session, wanted.scan())
                     ? Optional.empty()
-                    : new FirstRowSearch(scope.store(), ((ResolvedTable.Stored) nameResolver.source(wanted.scan())).version(), wanted)
+                    : new FirstRowSearch(
+                                    scope.store(),
+                                    ((ResolvedTable.Stored) nameResolver.source(wanted.scan())).version(),
+                                    wanted)
                             .answer(manifestTree)
                             .map(Object.class::cast);
         }
         Optional<SmallScan> small = switch (nameResolver.source(table)) {
             // The estimate reads only a few manifests, where the search for small files might read them all.
-            case ResolvedTable.Stored _
-            when isLarge(session, table) -> Optional.empty();
+            case ResolvedTable.Stored _ when isLarge(session, table) -> Optional.empty();
             case ResolvedTable.Stored stored ->
                 SmallScan.of(manifestTree.files(stored.version().roots()).stream(
                         ((ScanHandle) table).files(stored.version(), TupleDomain.all())));

@@ -1,8 +1,5 @@
 package dev.weft.sql.tables.connector.metadata;
 
-import java.util.function.Predicate;
-import dev.weft.sql.tables.parquet.BloomFilters;
-import dev.weft.sql.tables.parquet.Vectors;
 import static io.trino.spi.StandardErrorCode.INVALID_TABLE_PROPERTY;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 import static io.trino.spi.type.VarcharType.VARCHAR;
@@ -15,8 +12,10 @@ import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ValueHash;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.scope.ResolvedTable;
+import dev.weft.sql.tables.parquet.BloomFilters;
 import dev.weft.sql.tables.parquet.CutTimes;
 import dev.weft.sql.tables.parquet.StoredType;
+import dev.weft.sql.tables.parquet.Vectors;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Translates between Trino's description of a table, with its properties, and our own. */
@@ -59,7 +59,8 @@ public final class TableDefinitions {
             // do not use them. Give them to a large table whose rows are looked up by a key. See
             // journal/table-format.md, and docs/tables.md for the advice.
             columnList(BUCKETED_BY, "Columns whose hash picks a row's bucket"),
-            // A lookup in such a column reads a byte a row, and one row group in thirty. They are off because they take that
+            // A lookup in such a column reads a byte a row, and one row group in thirty. They are off because they take
+            // that
             // byte on disk too. Name a key that is looked up, and that neither orders nor buckets the rows. See
             // journal/stopping-early.md.
             columnList(BLOOM_FILTER_COLUMNS, "Columns in which single values are looked up"),
@@ -119,16 +120,26 @@ public final class TableDefinitions {
                 bucketedBy,
                 bucketCount == null ? 1 : bucketCount,
                 table.getComment());
-        return withBloomFilters(plain, table.getColumns(), Optional.ofNullable(table.getProperties().get(BLOOM_FILTER_COLUMNS)));
+        return withBloomFilters(
+                plain,
+                table.getColumns(),
+                Optional.ofNullable(table.getProperties().get(BLOOM_FILTER_COLUMNS)));
     }
 
     /** @param columns the table's, in their order */
-    static TableDefinition withBloomFilters(TableDefinition table, List<ColumnMetadata> columns, Optional<Object> names) {
+    static TableDefinition withBloomFilters(
+            TableDefinition table, List<ColumnMetadata> columns, Optional<Object> names) {
         List<String> fields = fields(
-                BLOOM_FILTER_COLUMNS, (List<?>) names.orElse(List.of()), columns, table.columns(), BloomFilters::supports);
-        if (!fields.isEmpty() && columns.stream().anyMatch(column -> column.getType().equals(Vectors.TYPE))) {
+                BLOOM_FILTER_COLUMNS,
+                (List<?>) names.orElse(List.of()),
+                columns,
+                table.columns(),
+                BloomFilters::supports);
+        if (!fields.isEmpty()
+                && columns.stream().anyMatch(column -> column.getType().equals(Vectors.TYPE))) {
             throw new TrinoException(
-                    INVALID_TABLE_PROPERTY, "A table with an ARRAY(REAL) cannot have %s; use buckets".formatted(BLOOM_FILTER_COLUMNS));
+                    INVALID_TABLE_PROPERTY,
+                    "A table with an ARRAY(REAL) cannot have %s; use buckets".formatted(BLOOM_FILTER_COLUMNS));
         }
         return table.withColumns(table.columns().stream()
                 .map(column -> column.withBloomFilter(fields.contains(column.field())))
@@ -206,11 +217,20 @@ public final class TableDefinitions {
     }
 
     private static List<String> layoutFields(ConnectorTableMetadata table, List<TableColumn> columns, String property) {
-        return fields(property, (List<?>) table.getProperties().getOrDefault(property, List.of()), table.getColumns(), columns, ValueHash::supports);
+        return fields(
+                property,
+                (List<?>) table.getProperties().getOrDefault(property, List.of()),
+                table.getColumns(),
+                columns,
+                ValueHash::supports);
     }
 
     private static List<String> fields(
-            String property, List<?> named, List<ColumnMetadata> described, List<TableColumn> columns, Predicate<Type> suits) {
+            String property,
+            List<?> named,
+            List<ColumnMetadata> described,
+            List<TableColumn> columns,
+            Predicate<Type> suits) {
         List<String> names = columns.stream().map(TableColumn::name).toList();
         List<String> fields = new ArrayList<>();
         for (Object name : named) {

@@ -1,10 +1,6 @@
 package dev.weft.sql.tables.connector.read;
 
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.Set;
 import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
-import com.google.common.collect.Maps;
 import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.parquet.FileColumn;
@@ -12,8 +8,11 @@ import dev.weft.store.FileRef;
 import io.trino.spi.HostAddress;
 import io.trino.spi.SplitWeight;
 import io.trino.spi.connector.ConnectorSplit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The row groups that start in a range of a file. It runs on one of its holders if any is up, and anywhere otherwise.

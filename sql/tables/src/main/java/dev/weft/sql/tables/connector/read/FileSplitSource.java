@@ -1,10 +1,10 @@
 package dev.weft.sql.tables.connector.read;
 
-import dev.weft.sql.tables.connector.handle.FirstRows;
 import dev.weft.sql.spi.query.FileShare;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.connector.handle.FirstRows;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.store.FileRef;
 import io.trino.spi.HostAddress;

@@ -1,6 +1,5 @@
 package dev.weft.sql.tables.connector.read;
 
-import io.trino.spi.TrinoException;
 import static io.trino.spi.function.InvocationConvention.InvocationArgumentConvention.NEVER_NULL;
 import static io.trino.spi.function.InvocationConvention.InvocationReturnConvention.FAIL_ON_NULL;
 
@@ -18,6 +17,7 @@ import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;
+import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
@@ -79,7 +79,9 @@ public final class FirstRowSearch {
     /** Empty if it did not find enough rows. */
     public Optional<?> answer(ManifestTree manifests) {
         try {
-            return wanted.order().isPresent() ? leading(manifests, wanted.order().get()) : end(manifests);
+            return wanted.order().isPresent()
+                    ? leading(manifests, wanted.order().get())
+                    : end(manifests);
         } catch (StoreException | TrinoException _) {
             // The scan itself outlasts a node's absence, and reports a lost file or a row on which the condition fails.
             return Optional.empty();
@@ -150,7 +152,15 @@ public final class FirstRowSearch {
     private DataFileReader open(
             ManifestEntry file, RoaringBitmap deleted, long start, long length, TupleDomain<String> predicate) {
         return new DataFileReader(
-                store::read, file.ref(), deleted, start, length, columns, file.rowBytes(), predicate, MemoryContext.NO_LIMIT);
+                store::read,
+                file.ref(),
+                deleted,
+                start,
+                length,
+                columns,
+                file.rowBytes(),
+                predicate,
+                MemoryContext.NO_LIMIT);
     }
 
     private boolean isAffordable(DataFileReader rows) {
@@ -158,7 +168,9 @@ public final class FirstRowSearch {
     }
 
     private static long workOf(DataFileReader rows) {
-        return OPENING_WORK + rows.getCompletedBytes() + ROW_WORK * rows.getCompletedPositions().orElse(0);
+        return OPENING_WORK
+                + rows.getCompletedBytes()
+                + ROW_WORK * rows.getCompletedPositions().orElse(0);
     }
 
     /** A manifest without bounds comes first, since it may hide anything, and a file without them last. */

@@ -107,7 +107,10 @@ final class ChunkReads {
         final int index;
         final long start;
         final long end;
-        @Nullable Buffer buffer;
+
+        @Nullable
+        Buffer buffer;
+
         boolean used;
         boolean freed;
 

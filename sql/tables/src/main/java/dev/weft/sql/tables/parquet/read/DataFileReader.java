@@ -1,18 +1,10 @@
 package dev.weft.sql.tables.parquet.read;
 
-import dev.weft.sql.tables.parquet.BloomFilters;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import org.apache.parquet.column.statistics.Statistics;
-import org.apache.parquet.schema.PrimitiveType;
-import io.trino.parquet.metadata.ColumnChunkMetadata;
-import com.google.common.collect.ListMultimap;
-import io.trino.parquet.ChunkReader;
-import io.trino.parquet.DiskRange;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
+import com.google.common.collect.ListMultimap;
+import dev.weft.sql.tables.parquet.BloomFilters;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.tables.parquet.Vectors;
@@ -21,11 +13,14 @@ import io.airlift.slice.Slices;
 import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.AbstractParquetDataSource;
+import io.trino.parquet.ChunkReader;
 import io.trino.parquet.Column;
+import io.trino.parquet.DiskRange;
 import io.trino.parquet.ParquetDataSource;
 import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
 import io.trino.parquet.predicate.PredicateUtils;
 import io.trino.parquet.reader.MetadataReader;
@@ -44,19 +39,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.io.MessageColumnIO;
 import org.apache.parquet.io.PrimitiveColumnIO;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType;
 import org.joda.time.DateTimeZone;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -296,7 +296,8 @@ public final class DataFileReader implements ConnectorPageSource {
                 RANGES_PER_COLUMN_MAX,
                 ParquetReaderOptions.builder(OPTIONS)
                         .withBloomFilter(usable.getDomains().orElse(Map.of()).entrySet().stream()
-                                .allMatch(wanted -> BloomFilters.hashesAlike(wanted.getKey(), wanted.getValue().getType())))
+                                .allMatch(wanted -> BloomFilters.hashesAlike(
+                                        wanted.getKey(), wanted.getValue().getType())))
                         .build());
     }
 
@@ -326,7 +327,8 @@ public final class DataFileReader implements ConnectorPageSource {
         try {
             footer.getBlocks()
                     .forEach(group -> starts.put(
-                            group.fileRowCountOffset(), group.columns().getFirst().getStartingPos()));
+                            group.fileRowCountOffset(),
+                            group.columns().getFirst().getStartingPos()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -27,7 +27,11 @@ public final class DataFileWriter implements AutoCloseable {
         this.destination = destination;
         try {
             encoder = columns.stream().anyMatch(FileColumn::isVector)
-                    ? new VectorEncoder(columns.stream().map(column -> column.withBloomFilter(false)).toList(), new Output())
+                    ? new VectorEncoder(
+                            columns.stream()
+                                    .map(column -> column.withBloomFilter(false))
+                                    .toList(),
+                            new Output())
                     : forLookups
                             ? GeneralEncoder.forLookups(columns, new Output())
                             : new GeneralEncoder(columns, Encoder.GROUP_BYTES, new Output());

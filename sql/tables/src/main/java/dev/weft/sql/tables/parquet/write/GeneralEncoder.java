@@ -1,11 +1,8 @@
 package dev.weft.sql.tables.parquet.write;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
-import io.trino.spi.type.VarcharType;
-import dev.weft.sql.tables.parquet.BloomFilters;
 import com.google.common.io.CountingOutputStream;
+import dev.weft.sql.tables.parquet.BloomFilters;
 import dev.weft.sql.tables.parquet.CutTimes;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.StoredType;
@@ -15,11 +12,14 @@ import io.trino.parquet.writer.ParquetWriter;
 import io.trino.parquet.writer.ParquetWriterOptions;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
+import io.trino.spi.type.VarcharType;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.schema.MessageType;
@@ -64,7 +64,10 @@ final class GeneralEncoder implements Encoder {
                 false);
         schema = converter.getMessageType();
         leaves = schema.getColumns().size();
-        Set<String> filtered = columns.stream().filter(FileColumn::bloomFilter).map(FileColumn::field).collect(Collectors.toSet());
+        Set<String> filtered = columns.stream()
+                .filter(FileColumn::bloomFilter)
+                .map(FileColumn::field)
+                .collect(Collectors.toSet());
         filters = filtered.size();
         options.setBloomFilterColumns(filtered).setMaxBloomFilterSize(DataSize.ofBytes(BloomFilters.BYTES_MAX));
         this.out = new CountingOutputStream(out);
@@ -72,7 +75,9 @@ final class GeneralEncoder implements Encoder {
                 this.out,
                 schema,
                 // Trino gives no filter to a text whose length is limited.
-                Maps.transformValues(converter.getPrimitiveTypes(), type -> type instanceof VarcharType ? VarcharType.VARCHAR : type),
+                Maps.transformValues(
+                        converter.getPrimitiveTypes(),
+                        type -> type instanceof VarcharType ? VarcharType.VARCHAR : type),
                 options.setMaxRowGroupRowCount(GROUP_ROWS).build(),
                 CompressionCodec.SNAPPY,
                 CutTimes.STRICT_WRITER,

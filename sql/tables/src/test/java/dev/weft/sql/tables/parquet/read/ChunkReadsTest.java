@@ -43,14 +43,15 @@ final class ChunkReadsTest {
 
     private long bytesRead(IntPredicate isDecoded) throws IOException {
         new Random(1).nextBytes(content);
-        var source = new AbstractParquetDataSource(
-                new ParquetDataSourceId("file"), content.length, ParquetReaderOptions.defaultOptions()) {
-            @Override
-            protected void readInternal(long position, byte[] buffer, int offset, int length) {
-                reads++;
-                System.arraycopy(content, (int) position, buffer, offset, length);
-            }
-        };
+        var source =
+                new AbstractParquetDataSource(
+                        new ParquetDataSourceId("file"), content.length, ParquetReaderOptions.defaultOptions()) {
+                    @Override
+                    protected void readInternal(long position, byte[] buffer, int offset, int length) {
+                        reads++;
+                        System.arraycopy(content, (int) position, buffer, offset, length);
+                    }
+                };
         ListMultimap<Integer, DiskRange> ranges = ArrayListMultimap.create();
         for (int chunk = 0; chunk < COLUMNS * GROUPS; chunk++) {
             ranges.put(chunk, new DiskRange((long) chunk * CHUNK_BYTES, CHUNK_BYTES));
