@@ -5,7 +5,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.AbstractMap;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +33,8 @@ final class PackedColumns extends AbstractMap<String, ColumnSummary> {
                 skipKey(in);
             }
         }
-        bytes = Arrays.copyOfRange(in.array(), start, in.position());
+        bytes = new byte[in.position() - start];
+        in.get(start, bytes);
     }
 
     static void write(DataOutput out, Map<String, ColumnSummary> columns, Collection<String> fields)

@@ -69,7 +69,7 @@ final class ChunkReads {
         }
         long start = chunks.get(first).start;
         LocalMemoryContext held = memory.newLocalMemoryContext(ChunkReads.class.getSimpleName());
-        held.setBytes(span(first, last));
+        var _ = held.setBytes(span(first, last));
         var buffer = new Buffer(start, source.readFully(start, span(first, last)), held, last - first + 1);
         chunks.subList(first, last + 1).forEach(chunk -> chunk.buffer = buffer);
     }
