@@ -52,6 +52,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The round trip](round-trip.md) | Why a long mixed sum is two chains that meet, and how hops were made shorter and fewer |
 | [Sums in any order](sums-in-any-order.md) | Why the nodes of a long 8-bit sum take turns at adding it up, and how far that is from the roofline |
 | [Turns and grids](turns-and-grids.md) | Why large 8-bit jobs have equal tiles whose borders line up, deal their turns in every grant, and seldom move a weight |
+| [Slowness that lasts](lasting-slowness.md) | How a job returns to its best layout after a fault, when a spare takes a slow node's tile, and why no rows run late |
 | [The pipeline's simulator](pipeline-simulator.md) | What moving work within an iteration would gain, and other ideas that lost |
 | [The provisional update](provisional-update.md) | Working on two batches at once, and what that costs in learning |
 | [Rows that count more than once](weights.md) | Weights in the loss and in fitting, and why a batch is not divided by its own |

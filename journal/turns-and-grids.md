@@ -22,7 +22,7 @@ That uses 96 and 372 nodes. The slowest are left over or get the thin layers, an
 iterations after what they rest on. Each node derives a new schedule from them, and no slot moves. A node without turns sheds over a third of its bytes.
 
 **Hindsight.** A move of tiles, or leaving a node out, is first replayed on the iterations since the last move. It must have shortened the busiest node's time in both halves of at least 16 s: by 15% for a move, and by 30% for leaving a node out or for borders that no longer line up.
-A node that passes that test changes places with one that has a thin layer.
+A node that passes that test changes places with one that has a thin layer. [Spares, and longer spans,](lasting-slowness.md) came later.
 
 **Racks.** The nodes of a pipeline stand in the order of their racks. No simulation or run has measured that.
 
