@@ -57,6 +57,30 @@ final class IntegerProductsTest {
         }
     }
 
+    /** The library adds a gradient's groups where they lie, but for the segments that are ragged or could overflow. */
+    @Test
+    void groupsAddedToAWindow() {
+        Summation summation = Summation.inOrder(Quantization.UNSIGNED);
+        for (int highest : new int[] {16, 51, 95}) {
+            Matrix a = scattered(192, 800, -70, highest, 1);
+            Matrix b = Samples.transpose(scattered(300, 800, -3, 16, 2));
+            Matrix c = Samples.rubbish(192, 1040).window(Rect.of(192, 300));
+            for (Span terms : List.of(new Span(0, SEGMENT), new Span(SEGMENT, 800))) {
+                Matrix left = a.window(new Rect(Span.of(192), terms));
+                Matrix right = b.window(new Rect(terms, Span.of(300)));
+                Products.multiply(left, false, right, false, c, terms.from() > 0, summation, terms.from());
+            }
+            assertSame(c, PlainIntegerProduct.of(a, b, summation));
+        }
+    }
+
+    /** Only weights of a megabyte are read ahead. */
+    @ParameterizedTest
+    @FieldSource("SUMMATIONS")
+    void largeWeights(Summation summation) {
+        check(Samples.normal(3, 1024, 1), Samples.normal(1024, 1024, 2), summation);
+    }
+
     /** The sums of such segments do not fit in a float, and some are beyond either end of the grid. */
     @ParameterizedTest
     @FieldSource("SUMMATIONS")

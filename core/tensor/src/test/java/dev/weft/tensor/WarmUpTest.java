@@ -110,6 +110,8 @@ final class WarmUpTest {
         Summation inAnyOrder = Summation.inAnyOrder(Quantization.SIGNED, Grid.of(x.cols()));
         check("integers" + shape, () -> Products.multiply(w, true, x, true, mirrored, true, inOrder, 0));
         check("partial sums" + shape, () -> Products.multiplyPartial(x, false, w, false, sums, true, inAnyOrder, 0));
+        Summation signed = Summation.inOrder(Quantization.SIGNED);
+        check("signed integers" + shape, () -> Products.multiply(x, false, w, false, z, false, signed, 0));
         MemorySegment message = bytes(MatrixCodec.maxBytes(sums.rows(), sums.cols()));
         check("coding them" + shape, () -> MatrixCodec.encodeSums(sums, null, message));
         check("decoding them" + shape, () -> MatrixCodec.decodeSums(message, null, sums));

@@ -41,6 +41,7 @@ final class IntegerExercises {
                 () -> Products.packLeft(square, true, false, Quantization.SIGNED, buffer),
                 () -> Products.packRight(rows, true, false, Quantization.FULL, buffer),
                 product(8, 64, 128),
+                streamedWeights(),
                 partialSums(),
                 scales(),
                 codes(),
@@ -52,6 +53,19 @@ final class IntegerExercises {
         Packed right = right(k, n);
         Matrix c = Matrix.zeros(m, n);
         return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, false, IN_ORDER, 0);
+    }
+
+    /** Only a large right operand is read ahead. Zeros need no packing, and a few of its columns are enough. */
+    private static Runnable streamedWeights() {
+        int n = 16 * SEGMENT;
+        Packed left = left(8, SEGMENT);
+        MemorySegment zeros = bytes(Products.rightBytes(SEGMENT, n, Quantization.FULL));
+        Packed right = new Packed(zeros, n, SEGMENT, Packed.Side.RIGHT, Quantization.FULL, false);
+        Matrix c = Matrix.zeros(8, 128);
+        return () -> {
+            Products.multiply(left, Span.of(8), right, Span.of(128), c, false, IN_ORDER, 0);
+            Products.multiply(left, Span.of(8), right, Span.of(128), c, false, IN_ANY_ORDER, 0);
+        };
     }
 
     private static Runnable scales() {

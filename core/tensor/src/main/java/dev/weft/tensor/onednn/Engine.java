@@ -51,7 +51,7 @@ final class Engine {
     }
 
     /** A product whose sums are multiplied by a scale for each row and one for each column, and stored as floats or added to them. */
-    Primitive scaledProduct(int rows, int depth, int cols, boolean adds) {
+    Primitive scaledProduct(int rows, int depth, int cols, int stride, boolean adds) {
         long scaling = newAttributes();
         try (Arena arena = Arena.ofConfined()) {
             // The fast code takes a row's scale only as that of a group of its terms.
@@ -80,7 +80,7 @@ final class Engine {
         }
         long left = shape(UNSIGNED_BYTE, rowByRow, rows, depth);
         long right = shape(SIGNED_BYTE, panelsOf64, depth, cols);
-        long sums = shape(FLOAT, rowByRow, rows, cols);
+        long sums = stridedFloats(rows, cols, stride);
         long description = library.create("dnnl_matmul_primitive_desc_create", engine, left, right, 0, sums, scaling);
         long[] scales = {shape(FLOAT, rowByRow, 1, rows), shape(FLOAT, rowByRow, 1, cols)};
         return primitive(description, scales, left, right, sums);
@@ -126,6 +126,14 @@ final class Engine {
         try (Arena arena = Arena.ofConfined()) {
             long lengths = arena.allocateFrom(JAVA_LONG, sides).address();
             return library.create("dnnl_memory_desc_create_with_tag", sides.length, lengths, type, layout);
+        }
+    }
+
+    private long stridedFloats(int rows, int cols, int stride) {
+        try (Arena arena = Arena.ofConfined()) {
+            long lengths = arena.allocateFrom(JAVA_LONG, rows, cols).address();
+            long strides = arena.allocateFrom(JAVA_LONG, stride, 1).address();
+            return library.create("dnnl_memory_desc_create_with_strides", 2, lengths, FLOAT, strides);
         }
     }
 

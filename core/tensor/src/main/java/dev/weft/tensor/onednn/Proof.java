@@ -33,9 +33,17 @@ final class Proof {
         }
     }
 
-    /** The scales span all that it takes. The first call overwrites NaNs, and each later one has to round its additions. */
-    static void require(ScaledSums scaled) {
-        int height = 3 * ScaledSums.ROWS;
+    /** Works as {@link ScaledSums#multiply} does. */
+    interface Scaled {
+        void multiply(
+                long left, long rowScales, int rows, long right, long colScales, long floats, int stride, boolean adds);
+    }
+
+    /**
+     * The scales span all that it takes, and the additions have to round. Without room between the rows, the first call overwrites NaNs.
+     * With it, all calls add.
+     */
+    static void require(Scaled scaled, int height, int stride) {
         int[][] rows = lines(0, Byte.MAX_VALUE);
         int[][] cols = lines(-Byte.MAX_VALUE, Byte.MAX_VALUE);
         int[][] sums = sums(rows, cols);
@@ -44,8 +52,9 @@ final class Proof {
         try (Arena arena = Arena.ofConfined()) {
             long left = copy(left(rows), arena);
             long right = copy(right(cols), arena);
-            MemorySegment floats = arena.allocate((long) height * COLS * Float.BYTES, Matrix.ALIGNMENT)
-                    .fill((byte) -1);
+            MemorySegment floats = arena.allocate((long) height * stride * Float.BYTES, Matrix.ALIGNMENT)
+                    .fill((byte) (stride == COLS ? -1 : 0));
+            Matrix found = Matrix.allocate(arena, height, COLS);
             for (int segment = 0; segment < 4; segment++) {
                 float[] rowScales = scales(height, random);
                 float[] colScales = scales(COLS, random);
@@ -56,11 +65,13 @@ final class Proof {
                         right,
                         arena.allocateFrom(JAVA_FLOAT, colScales).address(),
                         floats.address(),
-                        segment > 0);
+                        stride,
+                        segment > 0 || stride != COLS);
+                new Matrix(floats, height, COLS, stride).copyTo(found);
                 for (int i = 0; i < expected.length; i++) {
                     expected[i] += sums[i / COLS % KINDS][i % COLS % KINDS] * colScales[i % COLS] * rowScales[i / COLS];
                 }
-                if (!Arrays.equals(floats.toArray(Raw.FLOAT), expected)) {
+                if (!Arrays.equals(found.data().toArray(Raw.FLOAT), expected)) {
                     throw new OneDnnException("it gave other bits on this processor");
                 }
             }

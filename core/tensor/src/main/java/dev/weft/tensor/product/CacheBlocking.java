@@ -14,11 +14,7 @@ import dev.weft.tensor.Summation;
 import dev.weft.tensor.product.ProductKernel.Rounds;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.raw.Scratch;
-import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /**
  * Cuts a product into register tiles, in an order that suits the caches. A slab of a block of left rows stays in the
@@ -42,7 +38,7 @@ final class CacheBlocking {
 
     private static final int LINE_BYTES = 64;
 
-    private static final boolean AMD_WITH_AVX512 = LANES >= 16 && !isIntel();
+    private static final boolean AMD_WITH_AVX512 = LANES >= 16 && !ReadAhead.INTEL;
 
     /**
      * Java cannot prefetch, but a slow trickle of reads sets off the processor's own prefetcher. A trickle stalls the kernel whenever it
@@ -306,13 +302,5 @@ final class CacheBlocking {
             seen ^= Raw.ALL.get(Raw.INT, start + rowBytes - Float.BYTES);
         }
         return seen;
-    }
-
-    private static boolean isIntel() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.limit(5).anyMatch(line -> line.endsWith("GenuineIntel"));
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

@@ -23,7 +23,7 @@ final class GridAdder implements IntegerBlocking.Adder {
     private static final float ROUNDING_STEPS = 0x1.8p23f;
 
     private static final long ROW_BYTES = (long) COLS * Float.BYTES;
-    private static final ScalingKernel KERNEL = ScalingKernel.of(true);
+    private static final ScalingKernel.Pair KERNELS = ScalingKernel.Pair.of(true);
     private static final Scratch FLOATS = new Scratch();
     private static final Scratch DOUBLES = new Scratch();
 
@@ -59,7 +59,12 @@ final class GridAdder implements IntegerBlocking.Adder {
         }
         chooseSteps(segment, tile.rows(), cols);
         Matrix running = new Matrix(memory, tile.rows(), cols, COLS);
-        KERNEL.add(segment, summation.left(), segment.first() ? ScalingKernel.ZEROS : running, running, rounders);
+        KERNELS.of(segment)
+                .add(segment, summation.left(), segment.first() ? ScalingKernel.ZEROS : running, running, rounders);
+        if (segment.last()) {
+            // The note of partial sums follows their floats.
+            ReadAhead.rows(tile, partial ? cols + 1 : cols);
+        }
         for (int row = 0; segment.last() && row < tile.rows(); row++) {
             finish(row, cols, tile.data().address() + tile.byteOffset(row, 0));
         }

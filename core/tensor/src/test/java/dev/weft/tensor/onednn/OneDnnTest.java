@@ -82,6 +82,18 @@ final class OneDnnTest {
     }
 
     @Test
+    void itKeepsCodeForOnlyAFewStrides() {
+        OneDnn.open().scaledSums().ifPresent(scaled -> {
+            for (int round = 0; round < 2; round++) {
+                for (int count = 0; count <= ScaledSums.STRIDES_MAX; count++) {
+                    assertThat(scaled.addsTo(ScaledSums.STRIDE_MIN + 16 * count))
+                            .isEqualTo(count < ScaledSums.STRIDES_MAX);
+                }
+            }
+        });
+    }
+
+    @Test
     void theProofNoticesSaturation() throws IOException {
         assertThat(FreshJvm.run(List.of("ONEDNN_MAX_CPU_ISA=AVX2"), WithEightBits.class))
                 .contains("seven bits are exact", "gave a wrong sum");

@@ -24,7 +24,9 @@ import dev.weft.tensor.wire.MatrixCodec;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -32,6 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "kernels", description = "Times each kernel on one thread, on the shapes that training gives it.")
 public final class KernelBenchmark implements Runnable {
     private static final int SIDE = 3900;
+    private static final int TILE = 4078;
     private static final long RUN_NANOS = 400_000_000;
     private static final Formula NORMAL = new Formula.Random(Formula.Distribution.NORMAL, 0);
     private static final Formula RELU = new Unary(UnaryFunction.RELU, NORMAL);
@@ -41,6 +44,7 @@ public final class KernelBenchmark implements Runnable {
     private enum Group {
         PRODUCTS,
         INT8,
+        TILE,
         THIN,
         PACKING,
         ELEMENTS,
@@ -61,6 +65,7 @@ public final class KernelBenchmark implements Runnable {
             switch (group) {
                 case PRODUCTS -> products();
                 case INT8 -> integers();
+                case TILE -> tile();
                 case THIN -> thin();
                 case PACKING -> packing(Summation.FLOAT32);
                 case ELEMENTS -> elements();
@@ -95,6 +100,63 @@ public final class KernelBenchmark implements Runnable {
         packing(inOrder);
     }
 
+    /** A node's products in the main job. The weights and sums are taken from many copies in turn, so that they come from memory. */
+    private static void tile() {
+        try (Arena arena = Arena.ofConfined()) {
+            Matrix weights = fill(arena, TILE, TILE, NORMAL);
+            List<Packed> copies = Stream.generate(() -> right(arena, weights, Quantization.FULL))
+                    .limit(24)
+                    .toList();
+            List<Matrix> results = Stream.generate(() -> Matrix.allocate(arena, TILE, TILE + 2))
+                    .limit(6)
+                    .toList();
+            Iterator<Integer> turns = Stream.iterate(0, turn -> turn + 1).iterator();
+            Span all = Span.of(TILE);
+            for (int rows : new int[] {64, 128, 256}) {
+                for (Quantization kind : List.of(Quantization.UNSIGNED, Quantization.SIGNED)) {
+                    Packed left = left(arena, rows, TILE, kind);
+                    for (Summation sum : List.of(Summation.inOrder(kind), Summation.inAnyOrder(kind, Grid.of(TILE)))) {
+                        Matrix c = results.getFirst().window(Rect.of(rows, TILE));
+                        rate(
+                                kind + (sum.anyOrder() ? " grid" : " order"),
+                                rows,
+                                TILE,
+                                TILE,
+                                () -> Products.multiply(
+                                        left,
+                                        Span.of(rows),
+                                        copies.get(turns.next() % copies.size()),
+                                        all,
+                                        c,
+                                        false,
+                                        sum,
+                                        0));
+                    }
+                }
+                Packed left = left(arena, TILE, 8 * rows, Quantization.UNSIGNED);
+                Packed right = right(arena, fill(arena, 8 * rows, TILE, NORMAL), Quantization.FULL);
+                rate("gradient", TILE, 8 * rows, TILE, () -> {
+                    Matrix c = results.get(turns.next() % results.size()).window(new Rect(all, all));
+                    Products.multiply(left, all, right, all, c, true, Summation.inOrder(Quantization.UNSIGNED), 0);
+                });
+            }
+        }
+    }
+
+    private static Packed left(Arena arena, int m, int k, Quantization kind) {
+        return Products.packLeft(
+                fill(arena, m, k, RELU), false, false, kind, bytes(arena, Products.leftBytes(m, k, kind)));
+    }
+
+    private static Packed right(Arena arena, Matrix b, Quantization kind) {
+        return Products.packRight(b, false, false, kind, bytes(arena, Products.rightBytes(b.rows(), b.cols(), kind)));
+    }
+
+    private static void rate(String name, int m, int k, int n, Runnable product) {
+        System.out.printf(
+                "%-16s %4d x %4d x %4d %6.1f GFLOP/s%n", name, m, k, n, 2.0 * m * k * n / medianNanos(product));
+    }
+
     private static void thin() {
         product("first layer", 128, 256, SIDE, 128, 1024, false);
         product("last layer", 128, SIDE, 16, 128, 64, false);
@@ -111,20 +173,10 @@ public final class KernelBenchmark implements Runnable {
     private static void product(
             String name, int m, int k, int n, int height, int width, boolean accumulate, Summation summation) {
         try (Arena arena = Arena.ofConfined()) {
-            Packed left = Products.packLeft(
-                    fill(arena, m, k, RELU),
-                    false,
-                    false,
-                    summation.left(),
-                    bytes(arena, Products.leftBytes(m, k, summation.left())));
-            Packed right = Products.packRight(
-                    fill(arena, k, n, NORMAL),
-                    false,
-                    false,
-                    summation.right(),
-                    bytes(arena, Products.rightBytes(k, n, summation.right())));
+            Packed left = left(arena, m, k, summation.left());
+            Packed right = right(arena, fill(arena, k, n, NORMAL), summation.right());
             Matrix c = Matrix.allocate(arena, m, n);
-            double nanos = medianNanos(() -> {
+            rate(name, m, k, n, () -> {
                 for (int row = 0; row < m; row += height) {
                     for (int col = 0; col < n; col += width) {
                         Rect part = new Rect(
@@ -134,7 +186,6 @@ public final class KernelBenchmark implements Runnable {
                     }
                 }
             });
-            System.out.printf("%-16s %4d x %4d x %4d %6.1f GFLOP/s%n", name, m, k, n, 2.0 * m * k * n / nanos);
         }
     }
 
