@@ -46,6 +46,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Leaving out zeros](skipping-zeros.md) | A kernel for what ReLU leaves, which gives the same bits |
 | [Kernels for 8-bit products](integer-kernels.md) | What oneDNN is asked for, and what Java does around it |
 | [Rounding once](round-once.md) | Activations stay bytes, formulas take sums from the cache, and oneDNN scales |
+| [Reading ahead](reading-ahead.md) | Where 8-bit products wait for memory on a real tile, and what hides that |
 | [Activations on the wire](wire-format.md) | A lossless code for what nodes send each other |
 | [Mixed precision](mixed-precision.md) | How partial sums are rounded without the bits depending on the cuts |
 | [8-bit precision](int8-precision.md) | Which products run on integers, where values are rounded, and who gets it unasked |
