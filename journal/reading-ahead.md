@@ -53,6 +53,25 @@ Each stride of a gradient needs its own code and proof. A process keeps the firs
 
 **Wrong guesses.** Our first trial of reading ahead changed nothing, since the JIT drops even an opaque read whose value is not used. We also expected the calls' overhead to be fixed. Only 0.8 µs of a call are, so longer calls would gain 3% at most.
 
+## In whole jobs
+
+**No gain is shown in a job.** On the crowded Xeon, `desk`'s products took 0.316 s an iteration before and 0.314 after, in one run each, with nodes displaced for a third of their time. Three runs of each had one fingerprint.
+
+The only quiet machine was an EPYC with AVX2 alone, where neither the weights are read ahead nor the library adds. So this table mostly shows earlier work. Six jobs of 36 s ran at once on cores of their own, with 45dc9e81 and this build in turn, three times each.
+We cut each off after 102 s, which was too soon: a dash is a run that had not yet printed its figure.
+
+| | Seconds of arithmetic, 45dc9e81 | Now | Steady samples a second, 45dc9e81 | Now |
+|---|---|---|---|---|
+| `desk` with Muon | -; -; 1.35 | 1.33; 1.30; 1.21 | -; -; - | 2,046; 1,477; 2,292 |
+| On four nodes: uneven widths | -; -; 2.74 | 2.40; 2.31; 2.40 | -; -; - | 1,316; 992; 1,223 |
+| Adam | -; -; 2.32 | -; 1.94; 2.22 | -; -; 1,241 | -; 1,197; 1,260 |
+| Batch 512 | -; -; 0.54 | 0.56; 0.50; 0.50 | -; -; 670 | 632; 743; 723 |
+| SGD | -; 2.26; 2.19 | -; 1.84; 1.94 | -; -; 1,431 | -; 1,709; 1,587 |
+| A grid with tiles of 4,078 | -; -; 4.29 | 4.04; 3.40; 3.84 | -; -; 707 | -; 1,033; 812 |
+
+That is about 1.0 to 1.2 times, against a target of 1.25 there, and too few runs to show that none got slower. PyTorch's DDP was cut off too. Its last iterations took 4.6 to 5.1 s on four cores, or 810 to 890 samples a second, so SGD is about 1.9 times that.
+The kernels' benchmark swung between 120 and 170 there, with or without reading ahead, and could not tell them apart.
+
 ## What is left
 
 - **A micro-batch's weights cost as much as 25 of its rows, and the planner counts 9.** A node that has two micro-batches waiting could multiply both by each strip, which is worth up to a sixth at 64 rows. That delays the first, and was not built.
