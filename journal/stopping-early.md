@@ -44,13 +44,18 @@ What it does not do:
 ## Bloom filters
 
 They are Parquet's own, of at most 128 kB for a row group. Trino's defaults would hold 2 MB for each until the file ends, without counting it. Two traps: Trino's writer gives none to a `VARCHAR(n)`, so it is told that the text has no limit.
-And its reader hashes a key by the table's type, so after `INTEGER` has become `BIGINT` it would miss every row of the older files. Those files' filters are not asked.
+And its reader hashes a key by the table's type, so we expected it to miss the rows of older files once `INTEGER` has become `BIGINT`, and their filters are not asked. But with that guard taken out the rows were still found, and we do not know why.
 A lookup still reads a byte for each row of the table, so at 40 TB it is no match for buckets.
 
 ## Manifests
 
 A decoded column took 160 bytes for each file. An entry now keeps its stored bytes, 47 for a number with its offset, and decodes a column when it is asked. By that arithmetic a cache of 2.4 GB holds 61 TB of a table of 100 columns, in place of 19.
 It was not timed. Keeping each column deflated might hold three times more again, but needs a new format.
+
+## What the tests do not show
+
+Four faults were planted. The unit tests caught reads that never shrink, and a wrong weight of manifests. `BloomFiltersTest` passed without the guard above, and its count of rows read proves a filter's use only for the `UUID`, since `KeySearch` drops the other keys' rows before they are counted.
+`StoppingEarlyTest` passed with a search that took deleted rows for live ones, probably because it deletes less than a row group at each end.
 
 ## Measured
 
