@@ -103,7 +103,7 @@ At first one read of 20 ms turned them on, which happened in two runs of three. 
 ### Left
 
 - A read still waits for a change that no majority of witnesses can have confirmed yet. Sparing it that would take lookups out of the saves altogether, but changes the argument about resumed leaders.
-- A job that has decided to leave a sick node does so at its next commit, even if the node is well by then. That happened at least twice.
+- At least twice a job left a node that was well by then. That has [since been mended](starts-and-ends.md#a-node-that-recovers-before-it-is-left).
 - Every node still fetches the whole filter from three.
 
 ## Analysts and writers

@@ -82,7 +82,10 @@ With ten faults in a night of eight hours, and 12 s for each besides the repeate
 **So the target of 15 s is missed on purpose.** It would cost the night a third of its rows. A job already commits more often once faults come more often, and `commit_every` is there for other needs.
 Only a cheaper save, or rebuilding the lost tile, can reach that target.
 
-## Left open: a node that recovers too late
+## A node that recovers before it is left
 
-On a hundred machines beside analysts, attempts were closed for a sick node some 15 to 35 s after it was well again. Once a job gives way, `GrantPolicy` fixes the attempt's end, training stands for that save, and nothing takes the decision back.
-The cure would lift that end when all the attempt's nodes are trusted again, and have `AttemptLayout` drop its successor. It is not built.
+On a hundred machines beside analysts, attempts were closed for a sick node some 15 to 35 s after it was well again. Once a job gave way, `GrantPolicy` fixed the attempt's end, training stood for that save, and nothing took the decision back.
+
+Now that end is kept apart from those of a stop and a deadline. It is lifted once all the attempt's nodes are trusted again, and the layout for the next attempt is dropped. Training then goes on beside the save, which is committed as any other.
+The same holds for an absence or a handover that is called off. A change for the sake of a laggard or of more nodes is never taken back.
+A node that keeps relapsing costs a save each time, but its probation grows, and soon outlasts the save.

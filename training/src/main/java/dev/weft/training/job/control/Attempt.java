@@ -175,6 +175,12 @@ final class Attempt {
         }
     }
 
+    /** Takes back {@link #giveWay}. */
+    void carryOn() {
+        grantPolicy.carryOn();
+        leavingSickSince = OptionalLong.empty();
+    }
+
     /** Restarts the timers after the driver itself was held up, when the nodes' silence means nothing. */
     void forgiveSilence(long now) {
         crew.heardAll(now);

@@ -50,6 +50,9 @@ public sealed interface DriverCommand {
     /** Ask the planner whether to change to these workers. If so, {@code NodesJoined} or {@code LayoutOutdated} follows. */
     record Reconsider(long attempt, List<NodeProcessId> trusted) implements DriverCommand {}
 
+    /** The nodes that the attempt was to leave have recovered, so drop the layout that was ready for the next. */
+    record KeepLayout(long attempt) implements DriverCommand {}
+
     /** Stop the attempt's nodes, and give up what they wrote and nobody committed. */
     record Close(long attempt, String reason) implements DriverCommand {}
 

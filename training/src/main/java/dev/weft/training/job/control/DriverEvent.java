@@ -28,8 +28,12 @@ public sealed interface DriverEvent {
 
     record StopRequested() implements DriverEvent {}
 
-    /** Asks for a commit, as soon as {@code commit_every} allows, and then a new attempt that is laid out afresh. */
-    record LayoutOutdated(long attempt, String reason) implements DriverEvent {}
+    /**
+     * Asks for a commit, as soon as {@code commit_every} allows, and then a new attempt that is laid out afresh.
+     *
+     * @param forUntrustedNodes whether that is only to leave such nodes, and so is needless if they recover first
+     */
+    record LayoutOutdated(long attempt, String reason, boolean forUntrustedNodes) implements DriverEvent {}
 
     /** The attempt that was asked for will open only once the checks that the last job skipped have been made. */
     record MakingUpChecks() implements DriverEvent {}

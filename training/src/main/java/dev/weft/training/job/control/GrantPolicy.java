@@ -63,6 +63,10 @@ public final class GrantPolicy {
     private final NavigableSet<Long> uncommitted = new TreeSet<>();
 
     private long end;
+
+    /** Where the attempt is to give way to another. Unlike {@link #end}, this can be taken back. */
+    private long interruption = JobGoal.NONE;
+
     private long earliestStop = JobGoal.NONE;
     private long noticeEndsAt = JobGoal.NONE;
     private long granted;
@@ -114,13 +118,13 @@ public final class GrantPolicy {
         long before = granted;
         holdingBack = false;
         while (granted
-                < Math.min(Math.min(end, earliestStop), Math.min(fed, finished + slack + iterationsAhead(now)))) {
+                < Math.min(Math.min(end(), earliestStop), Math.min(fed, finished + slack + iterationsAhead(now)))) {
             long next = granted + 1;
             begunAt = granted == finished ? now : begunAt;
             if (next > 0 && expectedEndOf(next, now) >= deadline && isDeadlineNear(next, now)) {
                 end = next;
             }
-            if (next == 0 || next == end || next % validateEvery == 0 || isCommitDue(next, fed, now)) {
+            if (next == 0 || next == end() || next % validateEvery == 0 || isCommitDue(next, fed, now)) {
                 if (uncommitted.size() == uncommittedMax) {
                     break;
                 }
@@ -138,29 +142,38 @@ public final class GrantPolicy {
 
     /** Ends the attempt at the nearest version that can still be saved. */
     void endSoon() {
+        end = Math.min(end, nearestSaved());
+    }
+
+    private long nearestSaved() {
         // Nodes may be past the point where they could set aside an iteration that was granted without being kept.
         boolean saved = granted == committed || uncommitted.contains(granted);
-        end = Math.min(end, Math.max(0, saved ? granted : granted + 1));
+        return Math.max(0, saved ? granted : granted + 1);
     }
 
     /**
-     * Works like {@link #endSoon}, except that a job with {@code commit_every} goes on to its next regular version, since the user asked for
-     * no others.
+     * Works like {@link #endSoon}, except that it can be taken back, and that a job with {@code commit_every} goes on to its next regular
+     * version, since the user asked for no others.
      */
     void endForNow() {
-        if (commitEvery == 0 || granted == committed) {
-            endSoon();
-        } else {
-            end = Math.min(end, Math.ceilDiv(granted, commitEvery) * commitEvery);
-        }
+        long version = commitEvery == 0 || granted == committed
+                ? nearestSaved()
+                : Math.ceilDiv(granted, commitEvery) * commitEvery;
+        interruption = Math.min(interruption, version);
     }
 
     /** An announced absence does not wait long for a regular version. */
     void endOnNotice(long now) {
         noticeEndsAt = Math.min(noticeEndsAt, now + NOTICE);
-        if (now + (double) (end - granted) * quickestMillis > noticeEndsAt) {
-            endSoon();
+        if (now + (double) (end() - granted) * quickestMillis > noticeEndsAt) {
+            interruption = Math.min(interruption, nearestSaved());
         }
+    }
+
+    /** Takes back {@link #endForNow} and {@link #endOnNotice}. A version that is being saved for them is still committed. */
+    void carryOn() {
+        interruption = JobGoal.NONE;
+        noticeEndsAt = JobGoal.NONE;
     }
 
     /** Grants nothing beyond a check that may stop the training, so that whatever is computed can be committed. */
@@ -218,7 +231,7 @@ public final class GrantPolicy {
         long interval = commitInterval(now);
         // A commit just before the last one would save little, so then the interval may stretch.
         boolean nearlyOver =
-                Math.min(deadline, expectedEndOf(Math.min(end, finished + ITERATIONS_FORESEEN), now)) + commitCost
+                Math.min(deadline, expectedEndOf(Math.min(end(), finished + ITERATIONS_FORESEEN), now)) + commitCost
                         < committedAt + Math.min(2 * interval, COMMIT_INTERVAL_MAX);
         boolean overdue = expectedEndOf(iteration + 1, now) + commitCost > committedAt + interval;
         return uncommitted.isEmpty() && (commitAtOnce || (overdue && !nearlyOver));
@@ -265,18 +278,18 @@ public final class GrantPolicy {
     long lastNeeded(long plannedMillis, long now) {
         double millis = iterationMillis > 0 ? iterationMillis : plannedMillis / PLAN_ERROR;
         if (deadline == JobGoal.NONE || millis == 0) {
-            return end;
+            return end();
         }
         double left = SAMPLING_MARGIN * Math.max(0, deadline - now) / millis;
-        return Math.min(end, granted + ITERATIONS_AHEAD_MIN + (long) Math.min(left, ITERATIONS_FORESEEN));
+        return Math.min(end(), granted + ITERATIONS_AHEAD_MIN + (long) Math.min(left, ITERATIONS_FORESEEN));
     }
 
     boolean isOver() {
-        return committed >= end;
+        return committed >= end();
     }
 
     long end() {
-        return end;
+        return Math.min(end, interruption);
     }
 
     public long granted() {

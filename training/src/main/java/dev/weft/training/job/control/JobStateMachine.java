@@ -45,7 +45,7 @@ public final class JobStateMachine {
     private boolean handoverIsNear;
     private boolean samplingCancelled;
     private boolean checksSkipped;
-    private Optional<String> layoutOutdated = Optional.empty();
+    private Optional<DriverEvent.LayoutOutdated> layoutOutdated = Optional.empty();
     private int failuresInARow;
     private int standstillsInARow;
     private int unexpectedInARow;
@@ -90,9 +90,9 @@ public final class JobStateMachine {
             case DriverEvent.Watched work -> curfew.watch(work, now);
             case DriverEvent.Handover(boolean near) -> handoverIsNear = near;
             case DriverEvent.StopRequested _ -> curfew.stop();
-            case DriverEvent.LayoutOutdated(long number, var reason) -> {
-                if (phase instanceof Running(var attempt) && attempt.number() == number) {
-                    layoutOutdated = Optional.of(reason);
+            case DriverEvent.LayoutOutdated advice -> {
+                if (phase instanceof Running(var attempt) && attempt.number() == advice.attempt()) {
+                    layoutOutdated = Optional.of(advice);
                 }
             }
             case DriverEvent.MakingUpChecks _ -> {
@@ -210,11 +210,19 @@ public final class JobStateMachine {
     }
 
     private void run(Attempt attempt, long now, List<DriverCommand> commands) {
-        if (handoverIsNear) {
-            layoutOutdated = Optional.of("another gateway is to take the job over");
+        if (layoutOutdated.filter(DriverEvent.LayoutOutdated::forUntrustedNodes).isPresent()
+                && roster.trustsAllOf(attempt)) {
+            layoutOutdated = Optional.empty();
+            roster.forgetLooks();
+            commands.add(new DriverCommand.KeepLayout(attempt.number()));
         }
-        if (layoutOutdated.isPresent()) {
+        Optional<String> givingWay = handoverIsNear
+                ? Optional.of("another gateway is to take the job over")
+                : layoutOutdated.map(DriverEvent.LayoutOutdated::reason);
+        if (givingWay.isPresent()) {
             attempt.giveWay(roster::verdict, handoverIsNear, now);
+        } else {
+            attempt.carryOn();
         }
         attempt.act(now, commands);
         hasTrained |= attempt.hasTrained();
@@ -226,10 +234,10 @@ public final class JobStateMachine {
         }
         if (attempt.isOver()) {
             boolean arrived = curfew.hasBegun(now) || attempt.committed() >= goal.version();
-            if (!attempt.isRestoring() && (arrived || layoutOutdated.isEmpty())) {
+            if (!attempt.isRestoring() && (arrived || givingWay.isEmpty())) {
                 arrive();
             } else {
-                close(attempt, layoutOutdated.orElse("a committed version has been computed again"), now, commands);
+                close(attempt, givingWay.orElse("a committed version has been computed again"), now, commands);
             }
             return;
         }

@@ -107,6 +107,15 @@ final class Roster {
         return Optional.of(new DriverCommand.Reconsider(attempt.number(), offered));
     }
 
+    boolean trustsAllOf(Attempt attempt) {
+        return new HashSet<>(trusted()).containsAll(attempt.workers());
+    }
+
+    /** The planner has dropped what it had prepared, so any spare or sick node is news to it again. */
+    void forgetLooks() {
+        considered = seated;
+    }
+
     Verdict verdict(NodeProcessId worker) {
         return cluster.verdicts().getOrDefault(worker.id(), Verdict.WELL);
     }

@@ -220,6 +220,10 @@ final class Driver implements AutoCloseable {
             case DriverCommand.DiscardSpools(var spools) ->
                 group.start(() -> jobFeeds.forEachFeed(feed -> spools.forEach(feed::discard)));
             case DriverCommand.Reconsider reconsider -> group.start(() -> reconsider(current, reconsider));
+            case DriverCommand.KeepLayout _ -> {
+                LOG.info("Job %d stays on the nodes of attempt %d, which are all well again", job.id(), attempt);
+                current.attemptLayout().dropSuccessor();
+            }
             case DriverCommand.Close(var _, var reason) -> {
                 LOG.info("Job %d closes attempt %d: %s", job.id(), attempt, reason);
                 closeAttempt();
@@ -358,8 +362,8 @@ final class Driver implements AutoCloseable {
     }
 
     private void reassignIfAdvised(RunId run, LayoutController.Advice advice) {
-        if (advice instanceof LayoutController.Reassign(var reason)) {
-            handle(new DriverEvent.LayoutOutdated(run.attempt(), reason));
+        if (advice instanceof LayoutController.Reassign(var reason, boolean forUntrustedNodes)) {
+            handle(new DriverEvent.LayoutOutdated(run.attempt(), reason, forUntrustedNodes));
         }
     }
 

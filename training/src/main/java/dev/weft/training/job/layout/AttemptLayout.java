@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * One attempt as the {@link LayoutController} sees it: which node has which place, what speeds they have shown, and the
@@ -122,6 +123,14 @@ public final class AttemptLayout {
     synchronized void giveWayTo(NodeAssignment next, List<NodeProcessId> offered) {
         successor = Optional.of(next);
         considered = offered;
+    }
+
+    /** Lets an attempt that goes on after all be reviewed and reconsidered again. */
+    public synchronized void dropSuccessor() {
+        successor = Optional.empty();
+        considered = Stream.concat(considered.stream(), assignment().workers().stream())
+                .distinct()
+                .toList();
     }
 
     synchronized boolean isEnding() {

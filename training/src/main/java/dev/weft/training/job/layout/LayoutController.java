@@ -37,7 +37,11 @@ public final class LayoutController {
     public record Enlarge(NodeAssignment assignment) implements Advice {}
 
     /** The job should be laid out afresh, which takes a commit and a new attempt. */
-    public record Reassign(String reason) implements Advice {}
+    public record Reassign(String reason, boolean forUntrustedNodes) implements Advice {
+        Reassign(String reason) {
+            this(reason, false);
+        }
+    }
 
     private final ClusterNode cluster;
     private final ClusterPlanner clusterPlanner;
@@ -115,7 +119,7 @@ public final class LayoutController {
         if (!Set.copyOf(trusted).containsAll(attemptLayout.assignment().workers())) {
             return successor(attemptLayout, trusted).map(next -> {
                 attemptLayout.giveWayTo(next, trusted);
-                return new Reassign("a node is sick, or is to be away");
+                return new Reassign("a node is sick, or is to be away", true);
             });
         }
         measureLaggardsAndSpares(attemptLayout, trusted, now);

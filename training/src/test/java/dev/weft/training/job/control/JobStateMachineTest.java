@@ -176,6 +176,54 @@ final class JobStateMachineTest {
         assertThat(world.crew).hasSize(3);
     }
 
+    /** The commit for which it waits takes 35 s. */
+    private static World leavingASickNode(JobGoal goal, Ailment ailment) {
+        World world = new World(3, goal);
+        world.iterationMillis = 1_000;
+        world.runUntil(() -> world.commits.size() == 3);
+        world.commitMillis = 35_000;
+        world.runUntil(() -> world.commits.size() == 5);
+        world.ailments.put(world.alive.getLast(), ailment);
+        world.runFor(10_000);
+        assertThat(world.attempt).isEqualTo(1);
+        return world;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SLOW_SYNCS, 0", "AWAY, 0", "SLOW_SYNCS, 50", "AWAY, 50"})
+    void aJobStaysOnANodeThatRecoversBeforeItIsLeft(Ailment ailment, long commitEvery) {
+        World world = leavingASickNode(new JobGoal(1_000, NONE, commitEvery), ailment);
+        world.ailments.clear();
+        long before = world.iteration;
+        world.runFor(20_000);
+        assertThat(world.iteration).as("training beside the save").isGreaterThan(before + 15);
+
+        world.runToTheEnd();
+        assertThat(world.committed()).isEqualTo(1_000);
+        assertThat(world.attempt).isEqualTo(1);
+        assertThat(world.layoutsKept).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeThatFallsSickAgainIsStillLeft() {
+        World world = leavingASickNode(ENDLESS, Ailment.SLOW_SYNCS);
+        world.ailments.clear();
+        world.runFor(200);
+        world.ailments.put(world.alive.getLast(), Ailment.SLOW_SYNCS);
+        world.runFor(80_000);
+        assertThat(world.crew).hasSize(2);
+    }
+
+    @Test
+    void aRecoveryDoesNotTakeAStopBack() {
+        World world = leavingASickNode(ENDLESS, Ailment.SLOW_SYNCS);
+        long before = world.iteration;
+        world.tell(new DriverEvent.StopRequested());
+        world.ailments.clear();
+        world.runToTheEnd();
+        assertThat(world.iteration).isEqualTo(before);
+    }
+
     @Test
     void aStallThatBeganUnderAnotherDriverLastsUntilTheNextCommit() {
         var machine = new JobStateMachine(ENDLESS, true);
@@ -526,7 +574,7 @@ final class JobStateMachineTest {
             case 0 -> world.alive.set(victim, new NodeProcessId(worker.id(), "boot at " + world.now, worker.name()));
             case 1 -> world.frozen.add(worker);
             case 2 -> world.loseNextCommitsAnswer = true;
-            case 3 -> world.tell(new DriverEvent.LayoutOutdated(world.attempt, "a node is slow"));
+            case 3 -> world.tell(new DriverEvent.LayoutOutdated(world.attempt, "a node is slow", false));
             default -> {
                 if (world.crew.contains(worker)) {
                     world.breakLink(world.crew.getLast(), worker);

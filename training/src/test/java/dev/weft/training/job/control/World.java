@@ -83,6 +83,7 @@ final class World {
     long now;
     long iteration;
     long attempt;
+    int layoutsKept;
     boolean unjudged;
     boolean samplingCancelled;
     long millisWithoutGrant;
@@ -201,8 +202,14 @@ final class World {
                 after(commitMillis, () -> tell(new DriverEvent.LossesWritten(number)));
             }
             case DriverCommand.Reconsider(long number, var trusted) -> reconsider(number, trusted);
+            case DriverCommand.KeepLayout _ -> layoutsKept++;
             case DriverCommand.Close _ -> crew = List.of();
-            case DriverCommand.End ending -> end = Optional.of(ending);
+            case DriverCommand.End ending -> {
+                if (ending.error().isPresent() || end.isPresent()) {
+                    assertThat(crew).as("nodes after a failure").isEmpty();
+                }
+                end = Optional.of(ending);
+            }
             case DriverCommand.ReleaseSpools(long before) -> assertThat(before).isLessThanOrEqualTo(committed() + 1);
             case DriverCommand.EndUnjudged(var error) -> {
                 assertThat(crew).as("nodes that have nothing to score").isEmpty();
@@ -221,7 +228,8 @@ final class World {
         if (!spares.containsAll(
                         trusted.stream().filter(node -> !crew.contains(node)).toList())
                 || spares.isEmpty()) {
-            after(5, () -> tell(new DriverEvent.LayoutOutdated(number, "more nodes are up")));
+            boolean leaves = !trusted.containsAll(crew);
+            after(5, () -> tell(new DriverEvent.LayoutOutdated(number, "the nodes have changed", leaves)));
         }
     }
 

@@ -327,6 +327,19 @@ final class RebalancingTest {
                 .isPresent();
     }
 
+    @Test
+    void anAttemptThatStaysOnARecoveredNodeCanLeaveAnother() {
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
+        AttemptLayout attempt = layoutController.assign(MODEL, -1, all, List.of(), Optional.empty());
+        for (List<NodeProcessId> trusted : List.of(all.subList(0, 2), all.subList(1, 3))) {
+            assertThat(layoutController.reconsider(attempt, trusted, HOUR, 0))
+                    .contains(new LayoutController.Reassign("a node is sick, or is to be away", true));
+            attempt.dropSuccessor();
+            assertThat(attempt.considered()).containsExactlyInAnyOrderElementsOf(all);
+        }
+    }
+
     private Optional<LayoutController.Advice> adviceOnceASlowSpareReads(double flops) {
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
