@@ -10,7 +10,9 @@ import dev.weft.harness.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -30,7 +32,9 @@ final class KeptSamplesTest {
             CREATE TABLE bulk AS SELECT n AS id, sin(n) AS x, n % 3 = 0 AS lost FROM TABLE(sequence(1, 600000)) t(n)""";
 
     private static final String SCANS =
-            "SELECT count(*) FROM system.runtime.queries WHERE source = 'weft' AND state = 'FINISHED' AND query LIKE '%feed_scan%'";
+            "SELECT query_id FROM system.runtime.queries WHERE source = 'weft' AND state = 'FINISHED' AND query LIKE '%feed_scan%'";
+
+    private static final Set<Object> SCANS_SEEN = new HashSet<>();
 
     @TempDir
     static Path holds;
@@ -72,9 +76,9 @@ final class KeptSamplesTest {
             """)
     void piecesHaveEveryRowOnce(int pieces, String source) {
         try (Sql sql = cluster.connect(leader().index())) {
-            long before = sql.longValue(SCANS);
+            long before = scansAt(sql);
             assertThat(train(sql, ") AS " + source)).isEqualTo(train(whole, ") AS " + source));
-            assertThat(sql.longValue(SCANS) - before)
+            assertThat(scansAt(sql) - before)
                     .as("queries, with that of CREATE MODEL")
                     .isEqualTo(pieces + 1);
         }
@@ -95,15 +99,21 @@ final class KeptSamplesTest {
         try (Sql sql = cluster.connect((leader().index() + 1) % 3);
                 Sql atLeader = cluster.connect(leader().index())) {
             sql.execute("CREATE OR REPLACE MODEL m WITH (label = 'lost', hidden = ARRAY[4]" + definition);
-            long before = atLeader.longValue(SCANS);
+            long before = scansAt(atLeader);
             for (int job = 0; job < 2; job++) {
                 sql.execute("TRAIN MODEL m FOR 0.5 EPOCHS");
             }
-            assertThat(atLeader.longValue(SCANS) - before)
+            assertThat(scansAt(atLeader) - before)
                     .as("one scan of eight pieces for each job")
                     .isEqualTo(2 * 8);
             assertThat(resultIn(sql)).hasSize(1).isEqualTo(train(whole, definition));
         }
+    }
+
+    /** A gateway forgets all but its last hundred queries after ten seconds, and polling makes many. So a plain count could fall. */
+    private static long scansAt(Sql gateway) {
+        SCANS_SEEN.addAll(gateway.column(SCANS));
+        return SCANS_SEEN.size();
     }
 
     private static LocalNode leader() {
@@ -125,13 +135,13 @@ final class KeptSamplesTest {
             Path last = Files.createFile(holds.resolve("7"));
             // CREATE MODEL scans too, and that must not pass for a piece.
             create(sql, definition);
-            long before = atLeader.longValue(SCANS);
+            long before = scansAt(atLeader);
             sql.execute("TRAIN MODEL m TO VERSION 4 WITH (wait = false)");
-            Await.until("a piece is kept", () -> atLeader.longValue(SCANS) >= before + 2);
+            Await.until("a piece is kept", () -> scansAt(atLeader) >= before + 2);
             cluster.node(3).kill();
-            long afterKill = atLeader.longValue(SCANS);
+            long afterKill = scansAt(atLeader);
             Files.delete(third);
-            Await.until("another piece is kept", () -> atLeader.longValue(SCANS) >= afterKill + 2);
+            Await.until("another piece is kept", () -> scansAt(atLeader) >= afterKill + 2);
             leader.kill();
             Files.delete(last);
             cluster.node(3).start();
