@@ -70,6 +70,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The SQL engine](sql-engine.md) | Why Trino runs the queries but not the training, and which of its parts we replaced |
 | [The table format](table-format.md) | How a table of a million files commits in one small record |
 | [Merging small files](merging.md) | How appends become few files in five writes |
+| [Row order](row-order.md) | How writers untangle the pages of concurrent splits, and choose each chunk's encoding |
 | [Deleted rows](deleted-rows.md) | Why they lie in roots of their own, when two changes conflict, and how a deletion follows a merge |
 | [Stopping early](stopping-early.md) | How filters, `LIMIT`, `min`, `max` and Bloom filters read little, and why results have no gzip |
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |

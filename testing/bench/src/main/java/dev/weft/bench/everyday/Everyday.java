@@ -30,6 +30,7 @@ public final class Everyday implements Callable<Integer> {
         COUNT,
         FEW,
         CORRECT,
+        COPY,
         WIDE,
         LARGE,
         LOAD,
@@ -99,6 +100,7 @@ public final class Everyday implements Callable<Integer> {
             case COUNT -> List.of(Scans.count(site, files));
             case FEW -> new FewRows(site).measure();
             case CORRECT -> new Corrections(site).measure();
+            case COPY -> CopiedReadings.measure(site);
             case WIDE -> List.of(Scoring.wide(site, peers));
             case LARGE -> List.of(Scoring.large(site, peers));
             case LOAD -> List.of(Transfers.load(site, peers));

@@ -86,6 +86,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "VarianceMends",
             "ViewMends",
             "WindowSums",
+            "WriterMends",
             "ZoneMends");
 
     /** The packages that only the loader for attached catalogs has. It also has the classes that hold their mends. */

@@ -39,6 +39,7 @@ final class PendingFile implements AutoCloseable {
     private final List<ColumnSummarizer> summaries;
     private final PageBuilder batch;
     private final Optional<RowMoves.Recorder> moves;
+    private final Strands strands;
     private DataFileWriter writer;
     private int firstBucket = Integer.MAX_VALUE;
     private int lastBucket;
@@ -60,6 +61,7 @@ final class PendingFile implements AutoCloseable {
         this.summaries = columns.stream()
                 .map(column -> new ColumnSummarizer(column.type(), distinct.get(column.field())))
                 .toList();
+        this.strands = new Strands(columns.stream().map(column -> column.type()).toList(), traced ? 1 : Strands.MIXED_MAX, this::write, () -> writer.endGroup());
         this.moves = traced ? Optional.of(new RowMoves.Recorder()) : Optional.empty();
         this.batch = new PageBuilder(
                 8,
@@ -77,16 +79,27 @@ final class PendingFile implements AutoCloseable {
 
     void add(Page page, int[] positions, int count) {
         if (count == page.getPositionCount()
-                && batch.isEmpty()
                 && writer != null
                 && page.getSizeInBytes() <= WHOLE_PAGE_BYTES_MAX) {
-            write(page);
+            flush();
+            strands.add(page);
         } else {
             for (int index = 0; index < count; index++) {
                 append(page, positions[index]);
             }
         }
-        heapBytes = batch.getRetainedSizeInBytes()
+        countHeap();
+    }
+
+    /** Encodes some of the rows that wait for their neighbours, and says whether there were any. */
+    boolean shrink() {
+        boolean any = strands.releaseLargest();
+        countHeap();
+        return any;
+    }
+
+    private void countHeap() {
+        heapBytes = batch.getRetainedSizeInBytes() + strands.heapBytes()
                 + (writer == null ? 0 : writer.heapBytes())
                 + moves.map(RowMoves.Recorder::heapBytes).orElse(0L);
     }
@@ -114,6 +127,7 @@ final class PendingFile implements AutoCloseable {
     /** @param full whether a file of these rows can be no larger, so that merging it would gain nothing */
     ManifestEntry finish(boolean full) {
         flush();
+        strands.releaseAll();
         Map<String, ColumnSummary> byField = new HashMap<>();
         for (int channel = 0; channel < columns.size(); channel++) {
             byField.put(columns.get(channel).field(), summaries.get(channel).summary());
@@ -142,7 +156,7 @@ final class PendingFile implements AutoCloseable {
 
     private void flush() {
         if (!batch.isEmpty()) {
-            write(batch.build());
+            strands.add(batch.build());
             batch.reset();
         }
     }

@@ -175,11 +175,15 @@ final class TableSink implements ConnectorPageSink {
             }
         });
         while (heapBytes > heapBytesMax) {
-            finishFile(
-                    Collections.max(
-                            pending.keySet(),
-                            Comparator.comparingLong(slot -> pending.get(slot).heapBytes())),
-                    pending.size() == 1);
+            Slot largest = Collections.max(
+                    pending.keySet(), Comparator.comparingLong(slot -> pending.get(slot).heapBytes()));
+            PendingFile file = pending.get(largest);
+            long before = file.heapBytes();
+            boolean shrunk = file.shrink();
+            heapBytes += file.heapBytes() - before;
+            if (!shrunk) {
+                finishFile(largest, pending.size() == 1);
+            }
         }
     }
 

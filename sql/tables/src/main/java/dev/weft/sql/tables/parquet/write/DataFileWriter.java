@@ -11,6 +11,8 @@ import java.util.List;
 
 /** Writes one Parquet file. */
 public final class DataFileWriter implements AutoCloseable {
+    public static final int GROUP_ROWS = Encoder.GROUP_ROWS;
+
     private final Destination destination;
     private final Encoder encoder;
     private long sizeIfComplete = Long.MAX_VALUE;
@@ -43,6 +45,15 @@ public final class DataFileWriter implements AutoCloseable {
     public void write(Page page) {
         try {
             encoder.write(page);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Makes the next row begin a row group. */
+    public void endGroup() {
+        try {
+            encoder.endGroup();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

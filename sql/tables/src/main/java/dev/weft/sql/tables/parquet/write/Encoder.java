@@ -23,6 +23,9 @@ interface Encoder {
 
     void write(Page page) throws IOException;
 
+    /** Makes the next row begin a row group. */
+    void endGroup() throws IOException;
+
     /** The size of the file so far, including the bytes that are still in memory. */
     long writtenBytes();
 

@@ -36,12 +36,13 @@ final class GeneralEncoder implements Encoder {
     private final int leaves;
     private final int filters;
     private final CountingOutputStream out;
+    private final ChunkChoices choices;
     private final ParquetWriter writer;
     private long rows;
     private long flushes;
 
     GeneralEncoder(List<FileColumn> columns, long groupBytes, OutputStream out) {
-        this(columns, ParquetWriterOptions.builder().setMaxBlockSize(DataSize.ofBytes(groupBytes)), out);
+        this(columns, ParquetWriterOptions.builder().setMaxBlockSize(DataSize.ofBytes(groupBytes)), ChunkChoices.FOR_SCANS, out);
     }
 
     /** Makes an encoder of short pages, since a lookup must unpack a whole page of each column. */
@@ -52,10 +53,12 @@ final class GeneralEncoder implements Encoder {
                         .setMaxBlockSize(DataSize.ofBytes(GROUP_BYTES))
                         .setMaxPageValueCount(SHORT_PAGE_VALUES)
                         .setBatchSize(SHORT_PAGE_VALUES / 2),
+ ChunkChoices.FOR_LOOKUPS,
                 out);
     }
 
-    private GeneralEncoder(List<FileColumn> columns, ParquetWriterOptions.Builder options, OutputStream out) {
+    private GeneralEncoder(List<FileColumn> columns, ParquetWriterOptions.Builder options, ChunkChoices choices, OutputStream out) {
+ this.choices = choices;
         types = columns.stream().map(column -> new StoredType(column.type())).toList();
         var converter = new ParquetSchemaConverter(
                 types.stream().map(StoredType::stored).toList(),
@@ -71,7 +74,7 @@ final class GeneralEncoder implements Encoder {
         filters = filtered.size();
         options.setBloomFilterColumns(filtered).setMaxBloomFilterSize(DataSize.ofBytes(BloomFilters.BYTES_MAX));
         this.out = new CountingOutputStream(out);
-        writer = new ParquetWriter(
+        writer = ScopedValue.where(ChunkChoices.CURRENT, choices).call(() -> new ParquetWriter(
                 this.out,
                 schema,
                 // Trino gives no filter to a text whose length is limited.
@@ -82,7 +85,7 @@ final class GeneralEncoder implements Encoder {
                 CompressionCodec.SNAPPY,
                 CutTimes.STRICT_WRITER,
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty()));
     }
 
     @Override
@@ -90,7 +93,7 @@ final class GeneralEncoder implements Encoder {
         Block[] blocks = new Block[types.size()];
         Arrays.setAll(blocks, channel -> types.get(channel).encode(page.getBlock(channel)));
         long before = out.getCount();
-        writer.write(new Page(page.getPositionCount(), blocks));
+        choosing(() -> writer.write(new Page(page.getPositionCount(), blocks)));
         rows += page.getPositionCount();
         flushes += out.getCount() > before ? 1 : 0;
     }
@@ -109,6 +112,14 @@ final class GeneralEncoder implements Encoder {
     }
 
     @Override
+    public void endGroup() throws IOException {
+        if (GroupEnding.rowsInOpenGroup(writer) > 0) {
+            choosing(() -> GroupEnding.end(writer));
+            flushes++;
+        }
+    }
+
+    @Override
     public long writtenBytes() {
         return writer.getEstimatedWrittenBytes();
     }
@@ -120,7 +131,18 @@ final class GeneralEncoder implements Encoder {
 
     @Override
     public void finish() throws IOException {
-        writer.close();
+        choosing(writer::close);
+    }
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private void choosing(Step step) throws IOException {
+        ScopedValue.where(ChunkChoices.CURRENT, choices).call(() -> {
+            step.run();
+            return this;
+        });
     }
 
     MessageType schema() {

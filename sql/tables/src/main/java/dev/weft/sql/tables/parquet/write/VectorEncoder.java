@@ -90,9 +90,12 @@ final class VectorEncoder implements Encoder {
         }
     }
 
-    private void endGroup() throws IOException {
-        groups.add(group.finish());
-        group = null;
+    @Override
+    public void endGroup() throws IOException {
+        if (group != null) {
+            groups.add(group.finish());
+            group = null;
+        }
     }
 
     @Override
@@ -112,9 +115,7 @@ final class VectorEncoder implements Encoder {
 
     @Override
     public void finish() throws IOException {
-        if (group != null) {
-            endGroup();
-        }
+        endGroup();
         if (groups.isEmpty()) {
             out.write(ParquetWriter.MAGIC.getBytes());
         }

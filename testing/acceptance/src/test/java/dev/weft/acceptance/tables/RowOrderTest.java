@@ -1,0 +1,97 @@
+package dev.weft.acceptance.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.harness.LocalCluster;
+import dev.weft.harness.Sql;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Files keep the order of their rows, and the encodings that profit from it lose nothing. */
+final class RowOrderTest {
+    private static final long GROUP_ROWS = 131_072;
+
+    private static Sql sql;
+
+    @BeforeAll
+    static void connect() {
+        sql = LocalCluster.shared().connectToNewSchema("row_order");
+    }
+
+    @AfterAll
+    static void close() {
+        sql.execute("DROP SCHEMA " + sql.value("SELECT current_schema") + " CASCADE");
+        sql.close();
+    }
+
+    @Test
+    void idsAndRepetitiveTextsTakeLittleRoom() {
+        sql.execute("CREATE TABLE ids AS SELECT n, TIMESTAMP '2026-01-01' + n * INTERVAL '1' SECOND AS t FROM TABLE(sequence(1, 200000)) t(n)");
+        sql.execute("CREATE TABLE texts AS SELECT to_hex(md5(to_big_endian_64(n))) AS digits FROM TABLE(sequence(1, 200000)) t(n)");
+
+        assertThat(bytesOf("ids")).as("under a byte a row").isLessThan(200_000);
+        assertThat(bytesOf("texts")).as("32 digits hold 16 bytes").isLessThan(200_000 * 24);
+    }
+
+    /** A chunk's first page chooses deltas, and then come pages of extremes and of NULLs. */
+    @Test
+    void deltasHoldEveryValueBeforeAndAfterWidening() {
+        String value = "CAST(CASE WHEN n < 70000 THEN %s WHEN n < 100000 THEN IF(n %% 2 = 0, %d, -%<d - 1) WHEN n > 230000 THEN %1$s END AS %s)";
+        String rows = "SELECT n, %s AS a, %s AS b, %s AS c, %s AS d, ARRAY[n, NULL, n + 1] AS e, CAST(n AS DECIMAL(9, 2)) AS f, DATE '1900-01-01' + n * INTERVAL '1' DAY AS g FROM TABLE(sequence(0, 250000)) t(n)"
+                .formatted(
+                        value.formatted("n % 120", 127, "TINYINT"),
+                        value.formatted("n % 32000", 32_767, "SMALLINT"),
+                        value.formatted("n", Integer.MAX_VALUE, "INTEGER"),
+                        value.formatted("n", Long.MAX_VALUE, "BIGINT"));
+        String sum = "SELECT to_hex(checksum(ROW(n, CAST(a AS BIGINT), CAST(b AS BIGINT), CAST(c AS BIGINT), d, e, f, g))) FROM ";
+        Object expected = sql.value(sum + "(" + rows + ")");
+        sql.execute("CREATE TABLE extremes AS " + rows);
+        sql.execute("CREATE TABLE keyed WITH (bucketed_by = ARRAY['n'], bucket_count = 2) AS " + rows);
+
+        assertThat(sql.value(sum + "extremes")).isEqualTo(expected);
+        assertThat(sql.value(sum + "keyed")).isEqualTo(expected);
+        for (int key : new int[] {0, 69_999, 70_000, 70_001, 150_000, 250_000}) {
+            assertThat(sql.rows("SELECT a, b, c, d, f, g FROM keyed WHERE n = " + key))
+                    .isEqualTo(sql.rows("SELECT a, b, c, d, f, g FROM (%s) WHERE n = %d".formatted(rows, key)));
+        }
+        sql.execute("ALTER TABLE extremes ALTER COLUMN a SET DATA TYPE SMALLINT");
+        sql.execute("ALTER TABLE extremes ALTER COLUMN b SET DATA TYPE BIGINT");
+        sql.execute("ALTER TABLE extremes ALTER COLUMN c SET DATA TYPE BIGINT");
+        assertThat(sql.value(sum + "extremes")).isEqualTo(expected);
+    }
+
+    @Test
+    void copiesAndMergesKeepNeighboursTogether() {
+        sql.execute("CREATE TABLE first AS SELECT n, n * 7919 % 5000 AS other FROM TABLE(sequence(0, 11999999)) t(n)");
+        sql.execute("CREATE TABLE second AS SELECT * FROM first");
+        sql.execute("ALTER TABLE second EXECUTE optimize");
+
+        assertThat(sql.value("SELECT to_hex(checksum(ROW(n, other))) FROM second"))
+                .isEqualTo(sql.value("SELECT to_hex(checksum(ROW(n, n * 7919 % 5000))) FROM TABLE(sequence(0, 11999999)) t(n)"));
+        // Small groups of stray rows may come with the one that has the key.
+        assertThat(rowsReadFor("second", 6_500_000)).isLessThan(4 * GROUP_ROWS);
+    }
+
+    @Test
+    void aWriteSortsByItsOrderBy() {
+        String scattered = "SELECT n * 7919 % 1000000 AS n FROM TABLE(sequence(0, 999999)) t(n)";
+        sql.execute("CREATE TABLE created AS " + scattered + " ORDER BY 1");
+        sql.execute("CREATE TABLE inserted (n BIGINT)");
+        sql.execute("INSERT INTO inserted (" + scattered + " ORDER BY 1 DESC)");
+
+        assertThat(rowsReadFor("created", 500_000)).isLessThan(3 * GROUP_ROWS);
+        assertThat(rowsReadFor("inserted", 500_000)).isLessThan(3 * GROUP_ROWS);
+    }
+
+    private static long rowsReadFor(String table, long key) {
+        Footprint range = Footprint.of(
+                sql, "SELECT count(*) FROM %s WHERE n BETWEEN %d AND %<d + 9".formatted(table, key));
+        assertThat(range.answer()).isEqualTo(10L);
+        return range.rowsRead();
+    }
+
+    private static long bytesOf(String table) {
+        return sql.longValue("SELECT sum(bytes) FROM \"%s$files\"".formatted(table));
+    }
+}
