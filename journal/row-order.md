@@ -27,6 +27,11 @@ What it does not do:
 - An exchange by hash mixes rows within a page. So a table with buckets or partitions, or the result of a partitioned join, keeps only a coarse order.
 - `ORDER BY` merges its rows on one node, which then writes them all.
 
+## `sorted_by`
+
+Each writer of an insert sorts all its rows with the engine's own sort, which spills. A range then reads its share and a row group for each writer. A sort across the cluster would spare those groups, but send every row through one node.
+Merges and corrections run outside that operator. They sort runs of half a writer's memory, at least 24 MB, and a range reads a row group of each run. Files do not record their order, so `optimize` leaves large old files alone. None of this was timed.
+
 ## Encodings
 
 A chunk's first page decides. Whole numbers take deltas if those are under 0.8 of both a dictionary and plain values. Zstandard must save a quarter of Snappy's bytes on a sample of 32 kB.

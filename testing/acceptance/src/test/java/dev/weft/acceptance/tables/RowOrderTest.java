@@ -1,6 +1,7 @@
 package dev.weft.acceptance.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
@@ -27,8 +28,10 @@ final class RowOrderTest {
 
     @Test
     void idsAndRepetitiveTextsTakeLittleRoom() {
-        sql.execute("CREATE TABLE ids AS SELECT n, TIMESTAMP '2026-01-01' + n * INTERVAL '1' SECOND AS t FROM TABLE(sequence(1, 200000)) t(n)");
-        sql.execute("CREATE TABLE texts AS SELECT to_hex(md5(to_big_endian_64(n))) AS digits FROM TABLE(sequence(1, 200000)) t(n)");
+        sql.execute(
+                "CREATE TABLE ids AS SELECT n, TIMESTAMP '2026-01-01' + n * INTERVAL '1' SECOND AS t FROM TABLE(sequence(1, 200000)) t(n)");
+        sql.execute(
+                "CREATE TABLE texts AS SELECT to_hex(md5(to_big_endian_64(n))) AS digits FROM TABLE(sequence(1, 200000)) t(n)");
 
         assertThat(bytesOf("ids")).as("under a byte a row").isLessThan(200_000);
         assertThat(bytesOf("texts")).as("32 digits hold 16 bytes").isLessThan(200_000 * 24);
@@ -37,14 +40,17 @@ final class RowOrderTest {
     /** A chunk's first page chooses deltas, and then come pages of extremes and of NULLs. */
     @Test
     void deltasHoldEveryValueBeforeAndAfterWidening() {
-        String value = "CAST(CASE WHEN n < 70000 THEN %s WHEN n < 100000 THEN IF(n %% 2 = 0, %d, -%<d - 1) WHEN n > 230000 THEN %1$s END AS %s)";
-        String rows = "SELECT n, %s AS a, %s AS b, %s AS c, %s AS d, ARRAY[n, NULL, n + 1] AS e, CAST(n AS DECIMAL(9, 2)) AS f, DATE '1900-01-01' + n * INTERVAL '1' DAY AS g FROM TABLE(sequence(0, 250000)) t(n)"
-                .formatted(
-                        value.formatted("n % 120", 127, "TINYINT"),
-                        value.formatted("n % 32000", 32_767, "SMALLINT"),
-                        value.formatted("n", Integer.MAX_VALUE, "INTEGER"),
-                        value.formatted("n", Long.MAX_VALUE, "BIGINT"));
-        String sum = "SELECT to_hex(checksum(ROW(n, CAST(a AS BIGINT), CAST(b AS BIGINT), CAST(c AS BIGINT), d, e, f, g))) FROM ";
+        String value =
+                "CAST(CASE WHEN n < 70000 THEN %s WHEN n < 100000 THEN IF(n %% 2 = 0, %d, -%<d - 1) WHEN n > 230000 THEN %1$s END AS %s)";
+        String rows =
+                "SELECT n, %s AS a, %s AS b, %s AS c, %s AS d, ARRAY[n, NULL, n + 1] AS e, CAST(n AS DECIMAL(9, 2)) AS f, DATE '1900-01-01' + n * INTERVAL '1' DAY AS g FROM TABLE(sequence(0, 250000)) t(n)"
+                        .formatted(
+                                value.formatted("n % 120", 127, "TINYINT"),
+                                value.formatted("n % 32000", 32_767, "SMALLINT"),
+                                value.formatted("n", Integer.MAX_VALUE, "INTEGER"),
+                                value.formatted("n", Long.MAX_VALUE, "BIGINT"));
+        String sum =
+                "SELECT to_hex(checksum(ROW(n, CAST(a AS BIGINT), CAST(b AS BIGINT), CAST(c AS BIGINT), d, e, f, g))) FROM ";
         Object expected = sql.value(sum + "(" + rows + ")");
         sql.execute("CREATE TABLE extremes AS " + rows);
         sql.execute("CREATE TABLE keyed WITH (bucketed_by = ARRAY['n'], bucket_count = 2) AS " + rows);
@@ -68,7 +74,8 @@ final class RowOrderTest {
         sql.execute("ALTER TABLE second EXECUTE optimize");
 
         assertThat(sql.value("SELECT to_hex(checksum(ROW(n, other))) FROM second"))
-                .isEqualTo(sql.value("SELECT to_hex(checksum(ROW(n, n * 7919 % 5000))) FROM TABLE(sequence(0, 11999999)) t(n)"));
+                .isEqualTo(sql.value(
+                        "SELECT to_hex(checksum(ROW(n, n * 7919 % 5000))) FROM TABLE(sequence(0, 11999999)) t(n)"));
         // Small groups of stray rows may come with the one that has the key.
         assertThat(rowsReadFor("second", 6_500_000)).isLessThan(4 * GROUP_ROWS);
     }
@@ -84,9 +91,44 @@ final class RowOrderTest {
         assertThat(rowsReadFor("inserted", 500_000)).isLessThan(3 * GROUP_ROWS);
     }
 
+    @Test
+    void sortedBySortsWritesAndFollowsItsColumn() {
+        sql.execute(
+                "CREATE TABLE sorted WITH (sorted_by = ARRAY['k']) AS SELECT ARRAY[n] AS list, n * 7919 % 1000000 AS k FROM TABLE(sequence(0, 999999)) t(n)");
+        sql.execute("ALTER TABLE sorted RENAME COLUMN k TO n");
+
+        assertThat(rowsReadFor("sorted", 500_000)).isLessThan(5 * GROUP_ROWS);
+        assertThat((String) sql.value("SHOW CREATE TABLE sorted")).contains("sorted_by = ARRAY['n']");
+        assertThatThrownBy(() -> sql.execute("ALTER TABLE sorted DROP COLUMN n"))
+                .hasMessageContaining("sorts the table");
+        assertThatThrownBy(() -> sql.execute("ALTER TABLE sorted SET PROPERTIES sorted_by = ARRAY['list']"))
+                .hasMessageContaining("cannot use 'list'");
+        assertThatThrownBy(() -> sql.execute("ALTER TABLE sorted SET PROPERTIES sorted_by = ARRAY['k']"))
+                .hasMessageContaining("not a column");
+        sql.execute("ALTER TABLE sorted SET PROPERTIES sorted_by = DEFAULT");
+        sql.execute("ALTER TABLE sorted DROP COLUMN n");
+    }
+
+    @Test
+    void mergesInsertsAndCorrectionsSortToo() {
+        sql.execute("CREATE TABLE later AS SELECT * FROM (VALUES (1, 'd'), (2, NULL), (3, 'b'), (4, 'x')) t(n, name)");
+        sql.execute("INSERT INTO later VALUES (5, 'c'), (6, 'a')");
+        sql.execute("DELETE FROM later WHERE name = 'x'");
+        sql.execute("ALTER TABLE later SET PROPERTIES sorted_by = ARRAY['name']");
+        sql.execute("ALTER TABLE later EXECUTE optimize");
+        assertThat(sql.column("SELECT n FROM later")).containsExactly(6, 3, 5, 1, 2);
+
+        sql.execute("UPDATE later SET name = CAST(n AS VARCHAR(1))");
+        assertThat(sql.column("SELECT n FROM later")).containsExactly(1, 2, 3, 5, 6);
+
+        sql.execute("TRUNCATE TABLE later");
+        sql.execute("INSERT INTO later (name, n) VALUES ('z', 1), ('y', 2)");
+        assertThat(sql.column("SELECT n FROM later")).containsExactly(2, 1);
+    }
+
     private static long rowsReadFor(String table, long key) {
-        Footprint range = Footprint.of(
-                sql, "SELECT count(*) FROM %s WHERE n BETWEEN %d AND %<d + 9".formatted(table, key));
+        Footprint range =
+                Footprint.of(sql, "SELECT count(*) FROM %s WHERE n BETWEEN %d AND %<d + 9".formatted(table, key));
         assertThat(range.answer()).isEqualTo(10L);
         return range.rowsRead();
     }

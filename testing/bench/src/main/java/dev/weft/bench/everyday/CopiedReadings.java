@@ -15,12 +15,15 @@ final class CopiedReadings {
         String original = site.readings();
         long rows = sql.longValue("SELECT count(*) FROM " + original);
         var copied = new Answers();
-        Times copying = site.time(_ ->
-                copied.compare("rows", sql.execute("CREATE OR REPLACE TABLE copied AS SELECT * FROM " + original), rows));
+        Times copying = site.time(_ -> copied.compare(
+                "rows", sql.execute("CREATE OR REPLACE TABLE copied AS SELECT * FROM " + original), rows));
         try {
             double bytes = sql.doubleValue("SELECT CAST(sum(bytes) AS DOUBLE) FROM \"copied$files\"");
             return List.of(
-                    Row.alone("A copy of the readings", String.format(Locale.ROOT, "%s, %.0f MB", copying, bytes / 1e6), copied),
+                    Row.alone(
+                            "A copy of the readings",
+                            String.format(Locale.ROOT, "%s, %.0f MB", copying, bytes / 1e6),
+                            copied),
                     range(site, rows, bytes));
         } finally {
             sql.execute("DROP TABLE copied");
@@ -37,15 +40,18 @@ final class CopiedReadings {
             long first = count * ((11 + 37L * round) % 99);
             answers.compare(
                     "the range",
-                    sql.rows("%s SELECT sum(reading_id), count(shipment_id + temperature_c + humidity_pct + shock_g) FROM copied WHERE read_at >= %s AND read_at < %s"
-                            .formatted(mark, time.formatted(first), time.formatted(first + count))),
+                    sql.rows(
+                            "%s SELECT sum(reading_id), count(shipment_id + temperature_c + humidity_pct + shock_g) FROM copied WHERE read_at >= %s AND read_at < %s"
+                                    .formatted(mark, time.formatted(first), time.formatted(first + count))),
                     List.of(List.of(count * first + count * (count - 1) / 2, count)));
         });
-        String tasks = "FROM system.runtime.tasks WHERE query_id = (SELECT max(query_id) FROM system.runtime.queries WHERE starts_with(query, '%s'))"
-                .formatted(mark);
+        String tasks =
+                "FROM system.runtime.tasks WHERE query_id = (SELECT max(query_id) FROM system.runtime.queries WHERE starts_with(query, '%s'))"
+                        .formatted(mark);
         Await.until("the tasks to end", () -> sql.longValue("SELECT count_if(\"end\" IS NULL) " + tasks) == 0);
         long read = sql.longValue("SELECT sum(physical_input_bytes) " + tasks);
         return Row.alone(
-                "1% of its time", String.format(Locale.ROOT, "%s, %.1f%% of its bytes", times, 100 * read / tableBytes), answers);
+                "1% of its time",
+                String.format(Locale.ROOT, "%s, %.1f%% of its bytes", times, 100 * read / tableBytes), answers);
     }
 }

@@ -1,17 +1,28 @@
 package dev.weft.sql.tables.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** A table's columns and how its rows are split among files. Partition and bucket columns are named by field. */
+/** A table's columns and how its rows are split among files. Partition, bucket and sorting columns are named by field. */
 public record TableDefinition(
         List<TableColumn> columns,
         List<String> partitionedBy,
         List<String> bucketedBy,
         int bucketCount,
-        Optional<String> comment) {
+        Optional<String> comment,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<String>> sortedBy) {
+    public TableDefinition(
+            List<TableColumn> columns,
+            List<String> partitionedBy,
+            List<String> bucketedBy,
+            int bucketCount,
+            Optional<String> comment) {
+        this(columns, partitionedBy, bucketedBy, bucketCount, comment, Optional.empty());
+    }
+
     public TableDefinition {
         columns = List.copyOf(columns);
         partitionedBy = List.copyOf(partitionedBy);
@@ -32,6 +43,21 @@ public record TableDefinition(
                 .toList();
     }
 
+    /** The fields by which new files are sorted. */
+    public List<String> sortingFields() {
+        return sortedBy.orElse(List.of());
+    }
+
+    public TableDefinition withSortingFields(List<String> fields) {
+        return new TableDefinition(
+                columns,
+                partitionedBy,
+                bucketedBy,
+                bucketCount,
+                comment,
+                Optional.of(List.copyOf(fields)).filter(_ -> !fields.isEmpty()));
+    }
+
     public List<String> namesOf(List<String> fields) {
         return fields.stream().map(field -> columns.get(indexOf(field)).name()).toList();
     }
@@ -41,7 +67,7 @@ public record TableDefinition(
     }
 
     public TableDefinition withColumns(List<TableColumn> newColumns) {
-        return new TableDefinition(newColumns, partitionedBy, bucketedBy, bucketCount, comment);
+        return new TableDefinition(newColumns, partitionedBy, bucketedBy, bucketCount, comment, sortedBy);
     }
 
     public TableDefinition withColumn(String field, UnaryOperator<TableColumn> change) {
@@ -50,15 +76,16 @@ public record TableDefinition(
                 .toList());
     }
 
-    /** Leaves out comments and Bloom filters, which change no row. */
+    /** Leaves out comments, sorting and Bloom filters, which change no row. */
     TableDefinition essentials() {
         return withColumns(columns.stream()
                         .map(column -> column.withComment(Optional.empty()).withBloomFilter(false))
                         .toList())
+                .withSortingFields(List.of())
                 .withComment(Optional.empty());
     }
 
     public TableDefinition withComment(Optional<String> newComment) {
-        return new TableDefinition(columns, partitionedBy, bucketedBy, bucketCount, newComment);
+        return new TableDefinition(columns, partitionedBy, bucketedBy, bucketCount, newComment, sortedBy);
     }
 }

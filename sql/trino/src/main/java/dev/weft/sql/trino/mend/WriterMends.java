@@ -122,7 +122,8 @@ public final class WriterMends {
     @SuppressWarnings("ReferenceEquality") // A subquery may have an equal clause.
     private static boolean endsIn(Node query, OrderBy order) {
         return switch (query) {
-            case Query whole -> whole.getOrderBy().map(own -> own == order).orElseGet(() -> endsIn(whole.getQueryBody(), order));
+            case Query whole ->
+                whole.getOrderBy().map(own -> own == order).orElseGet(() -> endsIn(whole.getQueryBody(), order));
             case QuerySpecification select -> select.getOrderBy().orElse(null) == order;
             case TableSubquery inBrackets -> endsIn(inBrackets.getQuery(), order);
             default -> false;

@@ -96,6 +96,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new SplitTableFunctions(),
                 new PassStubs(),
                 barriers.around(optimizers),
+                new SortWrites(),
                 weighPlans,
                 encodeResult);
     }

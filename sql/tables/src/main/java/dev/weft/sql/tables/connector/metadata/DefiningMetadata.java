@@ -182,10 +182,17 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
                             properties.get(TableDefinitions.BLOOM_FILTER_COLUMNS)));
             return;
         }
+        if (properties.keySet().equals(Set.of(TableDefinitions.SORTED_BY))) {
+            redefine(
+                    table,
+                    definition -> TableDefinitions.withSorting(
+                            definition, definitions.columns(definition), properties.get(TableDefinitions.SORTED_BY)));
+            return;
+        }
         if (!properties.keySet().equals(Set.of(TableDefinitions.KEEP_VERSIONS))) {
             throw new TrinoException(
                     NOT_SUPPORTED,
-                    "Only keep_versions or bloom_filter_columns can be altered, one at a time; use CREATE OR REPLACE TABLE to change the layout");
+                    "Only keep_versions, sorted_by or bloom_filter_columns can be altered, one at a time; use CREATE OR REPLACE TABLE to change the layout");
         }
         int count = TableDefinitions.keepVersions(properties.get(TableDefinitions.KEEP_VERSIONS));
         change(table, (change, stored) -> TableRules.keepVersions(change, stored.name(), stored.table(), count));
@@ -259,6 +266,11 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
     public void dropColumn(ConnectorSession session, ConnectorTableHandle table, ColumnHandle handle) {
         WeftColumn dropped = (WeftColumn) handle;
         redefine(table, definition -> {
+            if (definition.sortingFields().contains(dropped.field())) {
+                throw new TrinoException(
+                        NOT_SUPPORTED,
+                        "Column '%s' sorts the table; take it out of sorted_by first".formatted(dropped.name()));
+            }
             if (definition.layoutFields().contains(dropped.field())) {
                 throw new TrinoException(
                         NOT_SUPPORTED,

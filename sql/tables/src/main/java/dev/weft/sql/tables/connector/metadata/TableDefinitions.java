@@ -22,6 +22,7 @@ import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorTableMetadata;
 import io.trino.spi.session.PropertyMetadata;
 import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.RowType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeId;
 import io.trino.spi.type.TypeManager;
@@ -41,6 +42,7 @@ import java.util.regex.Pattern;
 public final class TableDefinitions {
     static final String KEEP_VERSIONS = "keep_versions";
     static final String BLOOM_FILTER_COLUMNS = "bloom_filter_columns";
+    static final String SORTED_BY = "sorted_by";
     private static final String PARTITIONED_BY = "partitioned_by";
     private static final String BUCKETED_BY = "bucketed_by";
     private static final String BUCKET_COUNT = "bucket_count";
@@ -64,6 +66,11 @@ public final class TableDefinitions {
             // byte on disk too. Name a key that is looked up, and that neither orders nor buckets the rows. See
             // journal/stopping-early.md.
             columnList(BLOOM_FILTER_COLUMNS, "Columns in which single values are looked up"),
+            // Sorting lets a range of these columns skip row groups. It is off because writes keep their source's order
+            // for
+            // nothing. Name the columns that queries filter by, if rows arrive in another order. See
+            // journal/row-order.md.
+            columnList(SORTED_BY, "Columns by which the rows of new files are sorted"),
             PropertyMetadata.integerProperty(
                     BUCKET_COUNT,
                     "The number of buckets",
@@ -114,12 +121,16 @@ public final class TableDefinitions {
             throw new TrinoException(
                     INVALID_TABLE_PROPERTY, "Give both %s and %s, or neither".formatted(BUCKETED_BY, BUCKET_COUNT));
         }
-        var plain = new TableDefinition(
+        var unsorted = new TableDefinition(
                 columns,
                 layoutFields(table, columns, PARTITIONED_BY),
                 bucketedBy,
                 bucketCount == null ? 1 : bucketCount,
                 table.getComment());
+        TableDefinition plain = withSorting(
+                unsorted,
+                table.getColumns(),
+                Optional.ofNullable(table.getProperties().get(SORTED_BY)));
         return withBloomFilters(
                 plain,
                 table.getColumns(),
@@ -144,6 +155,16 @@ public final class TableDefinitions {
         return table.withColumns(table.columns().stream()
                 .map(column -> column.withBloomFilter(fields.contains(column.field())))
                 .toList());
+    }
+
+    /** @param columns the table's, in their order */
+    static TableDefinition withSorting(TableDefinition table, List<ColumnMetadata> columns, Optional<Object> names) {
+        return table.withSortingFields(fields(
+                SORTED_BY,
+                (List<?>) names.orElse(List.of()),
+                columns,
+                table.columns(),
+                type -> type.isOrderable() && !(type instanceof ArrayType || type instanceof RowType)));
     }
 
     /** Defines a column that is added later. Its field differs from that of any column that the table has ever had. */
@@ -195,6 +216,7 @@ public final class TableDefinitions {
         if (!definition.bloomFilterFields().isEmpty()) {
             properties.put(BLOOM_FILTER_COLUMNS, definition.namesOf(definition.bloomFilterFields()));
         }
+        definition.sortedBy().ifPresent(fields -> properties.put(SORTED_BY, definition.namesOf(fields)));
         if (stored.table().keepVersions() != KEEP_VERSIONS_DEFAULT) {
             properties.put(KEEP_VERSIONS, stored.table().keepVersions());
         }

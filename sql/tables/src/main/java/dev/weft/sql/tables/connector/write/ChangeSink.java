@@ -29,9 +29,11 @@ final class ChangeSink implements ConnectorMergeSink {
     private final TreeWriter tree;
     private final Executor executor;
     private final TableSink sink;
+    private final SortedRuns newRows;
     private final Map<Slice, RoaringBitmap> deleted = new HashMap<>();
 
-    ChangeSink(WriteHandle write, TreeWriter tree, Executor executor, TableSink sink) {
+    ChangeSink(WriteHandle write, TreeWriter tree, Executor executor, TableSink sink, SortedRuns newRows) {
+        this.newRows = newRows;
         this.write = write;
         this.tree = tree;
         this.executor = executor;
@@ -42,7 +44,7 @@ final class ChangeSink implements ConnectorMergeSink {
     public void storeMergedRows(Page page) {
         MergePage changes =
                 MergePage.createDeleteAndInsertPages(page, write.columns().size());
-        changes.getInsertionsPage().ifPresent(sink::appendPage);
+        changes.getInsertionsPage().ifPresent(newRows::add);
         changes.getDeletionsPage().ifPresent(deletions -> {
             List<Block> rowIds = RowBlock.getRowFieldsFromBlock(
                     deletions.getBlock(write.columns().size()));
@@ -62,6 +64,7 @@ final class ChangeSink implements ConnectorMergeSink {
     public CompletableFuture<Collection<Slice>> finish() {
         return CompletableFuture.supplyAsync(
                 () -> {
+                    newRows.flush();
                     Map<FileRef, DeletedRows> rows = new HashMap<>();
                     deleted.forEach((file, positions) ->
                             rows.put(FileRef.parse(file.toStringUtf8()), DeletedRows.of(positions)));

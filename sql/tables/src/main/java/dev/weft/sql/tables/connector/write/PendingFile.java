@@ -51,6 +51,7 @@ final class PendingFile implements AutoCloseable {
             List<FileColumn> columns,
             boolean forLookups,
             boolean traced,
+            boolean sorted,
             FileOrigin origin,
             Map<String, HyperLogLog> distinct,
             DataFileWriter.Destination destination) {
@@ -61,7 +62,11 @@ final class PendingFile implements AutoCloseable {
         this.summaries = columns.stream()
                 .map(column -> new ColumnSummarizer(column.type(), distinct.get(column.field())))
                 .toList();
-        this.strands = new Strands(columns.stream().map(column -> column.type()).toList(), traced ? 1 : Strands.MIXED_MAX, this::write, () -> writer.endGroup());
+        this.strands = new Strands(
+                columns.stream().map(column -> column.type()).toList(),
+                traced || sorted ? 1 : Strands.MIXED_MAX,
+                this::write,
+                () -> writer.endGroup());
         this.moves = traced ? Optional.of(new RowMoves.Recorder()) : Optional.empty();
         this.batch = new PageBuilder(
                 8,
@@ -78,9 +83,7 @@ final class PendingFile implements AutoCloseable {
     }
 
     void add(Page page, int[] positions, int count) {
-        if (count == page.getPositionCount()
-                && writer != null
-                && page.getSizeInBytes() <= WHOLE_PAGE_BYTES_MAX) {
+        if (count == page.getPositionCount() && writer != null && page.getSizeInBytes() <= WHOLE_PAGE_BYTES_MAX) {
             flush();
             strands.add(page);
         } else {
@@ -99,7 +102,8 @@ final class PendingFile implements AutoCloseable {
     }
 
     private void countHeap() {
-        heapBytes = batch.getRetainedSizeInBytes() + strands.heapBytes()
+        heapBytes = batch.getRetainedSizeInBytes()
+                + strands.heapBytes()
                 + (writer == null ? 0 : writer.heapBytes())
                 + moves.map(RowMoves.Recorder::heapBytes).orElse(0L);
     }

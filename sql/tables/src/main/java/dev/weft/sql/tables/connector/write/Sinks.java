@@ -30,10 +30,12 @@ import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.BigintType;
+import io.trino.spi.type.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Makes the writers of this node. */
@@ -67,12 +69,17 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, long
             Optional<ConnectorTableCredentials> credentials,
             ConnectorPageSinkId id) {
         WriteHandle write = (WriteHandle) handle;
+        TableSink sink = sink(write);
         return new ChangeSink(
-                write, new TreeWriter(manifests, write.lease(), write.table().id()), executor, sink(write));
+                write,
+                new TreeWriter(manifests, write.lease(), write.table().id()),
+                executor,
+                sink,
+                sorted(write, List.of(), sink::appendPage));
     }
 
     /**
-     * Copies the live rows of some files, in their order, into as few files as the layout allows.
+     * Copies the live rows of some files, in their order or the table's, into as few files as the layout allows.
      *
      * @param rowBytes the average size in memory of a row of the file that has the widest
      */
@@ -81,6 +88,7 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, long
                         write.columns().stream().map(WeftColumn::inFile), Stream.of(DataFileReader.ROW_ID))
                 .toList();
         TableSink sink = sink(write);
+        SortedRuns rows = sorted(write, List.of(BigintType.BIGINT), page -> sink.copy(page, origin));
         try {
             for (int input = 0; input < files.size(); input++) {
                 FileRef file = files.get(input).file();
@@ -97,10 +105,11 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, long
                     for (SourcePage page = reader.getNextSourcePage();
                             page != null;
                             page = reader.getNextSourcePage()) {
-                        sink.copy(withSources(page.getPage(), input), origin);
+                        rows.add(withSources(page.getPage(), input));
                     }
                 }
             }
+            rows.flush();
             return sink.finishFiles(files.stream().map(FileRows::file).toList());
         } finally {
             sink.abort();
@@ -117,6 +126,17 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, long
         Arrays.setAll(sources, row -> RowMoves.source(input, BigintType.BIGINT.getLong(positions, row)));
         blocks[blocks.length - 1] = new LongArrayBlock(sources.length, Optional.empty(), sources);
         return new Page(sources.length, blocks);
+    }
+
+    private SortedRuns sorted(WriteHandle write, List<Type> trailing, Consumer<Page> out) {
+        return new SortedRuns(
+                Stream.concat(write.columns().stream().map(WeftColumn::type), trailing.stream())
+                        .toList(),
+                write.definition().sortingFields().stream()
+                        .mapToInt(write.definition()::indexOf)
+                        .toArray(),
+                heapBytesEach / 2,
+                out);
     }
 
     private TableSink sink(WriteHandle write) {

@@ -176,7 +176,8 @@ final class TableSink implements ConnectorPageSink {
         });
         while (heapBytes > heapBytesMax) {
             Slot largest = Collections.max(
-                    pending.keySet(), Comparator.comparingLong(slot -> pending.get(slot).heapBytes()));
+                    pending.keySet(),
+                    Comparator.comparingLong(slot -> pending.get(slot).heapBytes()));
             PendingFile file = pending.get(largest);
             long before = file.heapBytes();
             boolean shrunk = file.shrink();
@@ -272,6 +273,7 @@ final class TableSink implements ConnectorPageSink {
                                 write.fileColumns(),
                                 !write.definition().bucketedBy().isEmpty(),
                                 write.operation() == TableOperation.OPTIMIZE,
+                                write.definition().sortedBy().isPresent(),
                                 origin,
                                 distinct,
                                 bytes -> store.create(write.lease(), placement(slot, bytes))))

@@ -42,7 +42,11 @@ final class GeneralEncoder implements Encoder {
     private long flushes;
 
     GeneralEncoder(List<FileColumn> columns, long groupBytes, OutputStream out) {
-        this(columns, ParquetWriterOptions.builder().setMaxBlockSize(DataSize.ofBytes(groupBytes)), ChunkChoices.FOR_SCANS, out);
+        this(
+                columns,
+                ParquetWriterOptions.builder().setMaxBlockSize(DataSize.ofBytes(groupBytes)),
+                ChunkChoices.FOR_SCANS,
+                out);
     }
 
     /** Makes an encoder of short pages, since a lookup must unpack a whole page of each column. */
@@ -53,12 +57,13 @@ final class GeneralEncoder implements Encoder {
                         .setMaxBlockSize(DataSize.ofBytes(GROUP_BYTES))
                         .setMaxPageValueCount(SHORT_PAGE_VALUES)
                         .setBatchSize(SHORT_PAGE_VALUES / 2),
- ChunkChoices.FOR_LOOKUPS,
+                ChunkChoices.FOR_LOOKUPS,
                 out);
     }
 
-    private GeneralEncoder(List<FileColumn> columns, ParquetWriterOptions.Builder options, ChunkChoices choices, OutputStream out) {
- this.choices = choices;
+    private GeneralEncoder(
+            List<FileColumn> columns, ParquetWriterOptions.Builder options, ChunkChoices choices, OutputStream out) {
+        this.choices = choices;
         types = columns.stream().map(column -> new StoredType(column.type())).toList();
         var converter = new ParquetSchemaConverter(
                 types.stream().map(StoredType::stored).toList(),
@@ -74,18 +79,19 @@ final class GeneralEncoder implements Encoder {
         filters = filtered.size();
         options.setBloomFilterColumns(filtered).setMaxBloomFilterSize(DataSize.ofBytes(BloomFilters.BYTES_MAX));
         this.out = new CountingOutputStream(out);
-        writer = ScopedValue.where(ChunkChoices.CURRENT, choices).call(() -> new ParquetWriter(
-                this.out,
-                schema,
-                // Trino gives no filter to a text whose length is limited.
-                Maps.transformValues(
-                        converter.getPrimitiveTypes(),
-                        type -> type instanceof VarcharType ? VarcharType.VARCHAR : type),
-                options.setMaxRowGroupRowCount(GROUP_ROWS).build(),
-                CompressionCodec.SNAPPY,
-                CutTimes.STRICT_WRITER,
-                Optional.empty(),
-                Optional.empty()));
+        writer = ScopedValue.where(ChunkChoices.CURRENT, choices)
+                .call(() -> new ParquetWriter(
+                        this.out,
+                        schema,
+                        // Trino gives no filter to a text whose length is limited.
+                        Maps.transformValues(
+                                converter.getPrimitiveTypes(),
+                                type -> type instanceof VarcharType ? VarcharType.VARCHAR : type),
+                        options.setMaxRowGroupRowCount(GROUP_ROWS).build(),
+                        CompressionCodec.SNAPPY,
+                        CutTimes.STRICT_WRITER,
+                        Optional.empty(),
+                        Optional.empty()));
     }
 
     @Override
