@@ -198,10 +198,10 @@ public final class Balancer {
                     .filter(eligible::test)
                     .limit(relievers.size())
                     .toList()) {
-                double factor = span.usualOver(place);
+                double factor = span.usualOver(place) / relievers.get(slow.size());
                 IntToDoubleFunction relief = other -> other == place ? factor : 1;
                 double more = rest.gain(relief);
-                if (more < SHIFT_GAIN_MIN || factor / relievers.get(slow.size()) > 1 - RELIEF_GAIN_MIN) {
+                if (more < SHIFT_GAIN_MIN) {
                     break;
                 }
                 gain += (1 - gain) * more;
