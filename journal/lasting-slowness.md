@@ -31,9 +31,12 @@ These are **simulated** seconds an iteration, one run each. The record `analysts
 | Change | Case | Without | With |
 |---|---|--:|--:|
 | Ragged grids follow lasting speeds | `analysts`, seed 1 | 7.67 | 7.08 |
-| A spare relieves, for 15% | Four cores, one node at 0.85/0.33 | 1.58 | Not run |
-| The same | One node at 0.9/0.45, seed 3 | 1.40 | Not run |
+| A spare relieves, for 15% | Four cores, one node at 0.85/0.33 | 1.58 | 1.58 |
+| The same | One node at 0.9/0.45, seed 3 | 1.40 | 1.40 |
 | The same | `analysts`, seed 3 | 7.57 | 7.63 |
+
+**So the spares gained nothing in these runs.** None was known to be fast enough, and the slowest node took a thin layer as before. They help only where a node is far slower still, or a spare is as good as the rest.
+Without a slow node that seed takes 1.33 s, so the loss to one is not cured. The next thing to try is measuring a spare's links before it is chosen.
 
 The first two mends were not timed, since the simulator has no faults. Lined-up grids gave [1.19 times](turns-and-grids.md#the-result) on four cores. On one core it depends on the noise: 4.21 and 4.32 against ragged grids' 4.40 and 4.53 on quiet machines,
 but **7.50 and 7.59 against 7.03 and 7.09 beside analysts**, where ragged grids now follow lasting speeds and turns cannot make up for queries. The planner does not know that, and chose lined-up grids in two seeds of three.
@@ -50,9 +53,10 @@ On nine **real** processes, with the planner made to choose lined-up grids, a no
 | A thin layer for the slow node, for a gain of 3% | Four cores; with a node at 0.85/0.33 | 1.35; 1.58 | 1.38; 1.58 |
 | Any spare, for 3% | `analysts`, seed 3 | 7.57 | 8.37 |
 | A spare at its known speed, for 3% | Four cores; 0.85/0.33; 0.9/0.45 | 1.35; 1.58; 1.40 | 1.36; 1.46; 1.52 |
+| Any spare that is 15% faster than the slow node | 0.85/0.33 | 1.58 | 1.62 |
 | Shifting lined-up borders for 5% | `analysts`, seeds 2 and 3 | 7.50, 7.59 | 8.01, 7.46 |
 
-The third is the commit "Move tiles for small gains that have lasted, and let spares take slow nodes' tiles". The others differ from it by a constant or a condition.
+The third is the commit "Move tiles for small gains that have lasted, and let spares take slow nodes' tiles". The fourth is "Relieve by a spare whenever a usual node would gain 15%". The others differ from these by a constant or a condition.
 **The spares are the machines that were slowest at the start,** so they often had to be relieved in their turn. And a slow node in a thin layer still holds up every micro-batch: the round trip rose from 0.17 s to 0.33.
 
 ## The order of work, and a late tail
