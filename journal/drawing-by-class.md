@@ -338,6 +338,18 @@ Most labels with a long tail now pay for the second pass.
 
 **Two kinds of model could not be created,** since an expression reads at most 64 tables and each share is one: 63 or 64 classes with a rare one, and 65 or more that are drawn by class. The shares now lie in several tables if they are many.
 
+### A third reader
+
+With about 63 and 101 classes, widening and an export and import kept every predicted bit, and the class of 0.12% stayed at 0.71 to 1.02 of its rate through those and a refit. A model of 45dc9e81 with 81 classes stayed uncalibrated, and trained on to that release's fingerprint.
+Classes that a refit brings start slowly. Thirty of them with 5.1% in all had under 0.05% after 50 steps, 5.4 and 8.0% after 250, and 5.0 and 5.6% after 500. We did not compare that with an uncalibrated model. ONNX files were written, but not run.
+
+With a long tail of some 230 classes, an iteration has 304 operators where it had 88. These are ratios to an uncalibrated model, in turn, on one node of a very busy Emerald Rapids:
+
+| Hidden layers | Time | Processor |
+|---|---|---|
+| Two of 128 | 1.58, 1.24, 1.62 | 1.43, 1.14, 1.30 |
+| Two of 768 | 1.21, 0.85, 1.15 | 1.21, 0.89, 1.40 |
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.

@@ -89,3 +89,12 @@ On a hundred machines beside analysts, attempts were closed for a sick node some
 Now that end is kept apart from those of a stop and a deadline. It is lifted once all the attempt's nodes are trusted again, and the layout for the next attempt is dropped. Training then goes on beside the save, which is committed as any other.
 The same holds for an absence or a handover that is called off. A change for the sake of a laggard or of more nodes is never taken back.
 A node that keeps relapsing costs a save each time, but its probation grows, and soon outlasts the save.
+On four nodes, two absences were called off after 1.5 s. The job stayed in its first attempt, and had the fingerprint of an undisturbed one.
+
+## What a second reader tried
+
+A stop, a worker's kill and the leader's kill during a job's judging each left the undisturbed job's fingerprint, held-out loss and publication. A spare had the same 101 MB of live heap after it had prepared for a model of two million weights. No large program was tried.
+
+**Left open: a check can wait for half an hour.** In seed 11 of the simulation with tags, a node is cut off one way for a few seconds, just as the nodes are asked to score. The attempt survives, but the check never answers, presumably because that call was lost.
+`AttemptScoring` waits 30 minutes for it, and the state machine does not time a check, so nothing is committed meanwhile. The cure is to ask again under the same number.
+Seed 9 of the searches fails too: a trial that ties with a version is withheld, which the referee disputes. That is not traced.

@@ -39,6 +39,14 @@ On the small tables that took 732 and 730 MB down to 426, 423 and 425, which is 
 Counting inside the job would also outlast the gateway, and show in `system.jobs`. We left it unbuilt, since a job's target could then change, and a bad source would fail a job where it now refuses a statement. The price is that
 a gateway's death during that pass loses it all, and that `wait = false` returns only after it. A search still counts by a pass of its own.
 
+### A second reader
+
+On four nodes, jobs of epochs had the fingerprints and held-out losses of the same jobs in iterations: with weights, a holdout, a join drawn by id, Parquet and Iceberg, 0 to 3 epochs, and tables that grew or shrank between jobs.
+So did a schedule, an insert during the count, a leader killed during it, and a gateway killed after `wait = false`. A cancelled count, a dropped model and the death of the counting gateway left no job. That their files are collected was not checked.
+
+`KeptSamplesTest` failed once in its wait for a further piece. It counted rows of a gateway's history of queries, which its own polling pushes out: in a second run that count fell from 65 to 54 while six more scans finished. It now counts ids.
+The first run's state was gone, so that this was its cause is inferred.
+
 ## Wrong guesses
 
 - We first waited for workers to read under 1 MB a second, and waited for ever. An idle one checks 2 MB of its files a second, which is now subtracted. Earlier figures by hand included it.
