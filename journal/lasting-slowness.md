@@ -76,6 +76,18 @@ Learning at a greater width is still unmeasured: no GPU could be had.
 
 It would need three things: a slice of the batch's rows in the language, whose gradient is state for the next iteration; a second buffer for that gradient, which is 4 bytes a weight; and the order of work that the provisional update has already.
 
+## A second reader
+
+Someone who wrote none of this made the balancer relieve a random node every few seconds, on ten **real** processes with Adam and a check every 20 versions. Two jobs had up to two empty places, which later got tiles again.
+In one the leader was killed. In the other a node with an empty place was paused, one that was getting a tile again was killed, and so was one that had just been relieved. Both had the fingerprint of a quiet run of the unchanged build.
+In one process, twelve random networks kept the interpreter's bits with three empty places, two joins, checks, and a start in such a layout. A model with keyed tables gets no spares, and so no empty place.
+
+Two doubts come from reading, and cost only time:
+
+- A node with an empty place must still report each iteration, so its pause holds the job up and its death ends the attempt.
+- Nothing holds a job in lined-up grids. Its spares get a look every five minutes, and it takes them in if the planner then prefers ragged grids. On 100 machines the planner did so in six draws of six when speeds varied by 25%, and in none at 10%.
+  With all nodes seated there is no further look until a fault. If ragged grids leave a node over, the job could go to and fro.
+
 ## Wrong guesses
 
 - That the job had lost its lined-up grids to the sick node. It had not had them since its first attempt.

@@ -72,6 +72,14 @@ We cut each off after 102 s, which was too soon: a dash is a run that had not ye
 That is about 1.0 to 1.2 times, against a target of 1.25 there, and too few runs to show that none got slower. PyTorch's DDP was cut off too. Its last iterations took 4.6 to 5.1 s on four cores, or 810 to 890 samples a second, so SGD is about 1.9 times that.
 The kernels' benchmark swung between 120 and 170 there, with or without reading ahead, and could not tell them apart.
 
+## A second reader
+
+Someone who wrote none of this ran 1,500 random products whose operands and results ended, or began, at unreadable memory. They had prime and ragged shapes, NaN, infinities, subnormal sums, segments that the library must leave to our kernel, and more than eight strides.
+All had the bits of cb0399dc, and none wrote between rows. The first 600 also had them without the library, with AVX2 alone and with AVX2's VNNI. Of another 200, those that began from zero were compared with the plain definition.
+
+No test held the bound of reading ahead: it could be 16 kB too far. `IntegerProductsTest` now notices that, where reading ahead is on. Its first draft did not, since a ragged last segment keeps the reads well away from the end.
+The trial's one crash was its own. The library reads up to seven rows too many, so only `RoundedRows`, which has room for that, may be multiplied from any row. `Products` says so, but does not check it.
+
 ## What is left
 
 - **A micro-batch's weights cost as much as 25 of its rows, and the planner counts 9.** A node that has two micro-batches waiting could multiply both by each strip, which is worth up to a sixth at 64 rows. That delays the first, and was not built.

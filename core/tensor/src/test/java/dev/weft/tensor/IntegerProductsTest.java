@@ -1,15 +1,24 @@
 package dev.weft.tensor;
 
 import static dev.weft.tensor.Quantization.SEGMENT;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.PartialSums;
 import dev.weft.tensor.product.Products;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
@@ -79,6 +88,33 @@ final class IntegerProductsTest {
     @FieldSource("SUMMATIONS")
     void largeWeights(Summation summation) {
         check(Samples.normal(3, 1024, 1), Samples.normal(1024, 1024, 2), summation);
+    }
+
+    /** The weights end where a mapped file does, so a read beyond them is an error. */
+    @ParameterizedTest
+    @FieldSource("SUMMATIONS")
+    void nothingIsReadAheadBeyondTheWeights(Summation summation, @TempDir Path folder) throws IOException {
+        long page = 1 << 16;
+        Matrix a = Samples.normal(64, 1024, 1);
+        Packed left = Products.packLeft(
+                a, false, false, summation.left(), Samples.dirty(Products.leftBytes(64, 1024, summation.left())));
+        for (int cols : new int[] {1024, 1031, 1153}) {
+            Matrix b = Samples.normal(1024, cols, 2);
+            long bytes = Products.rightBytes(1024, cols, summation.right());
+            long end = Math.ceilDiv(bytes, page) * page;
+            Matrix expected = Samples.rubbish(64, cols);
+            Products.multiply(a, false, b, false, expected, false, summation, 0);
+            try (Arena arena = Arena.ofConfined();
+                    FileChannel file = FileChannel.open(folder.resolve("w" + cols), CREATE_NEW, READ, WRITE)) {
+                MemorySegment mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, end + 2 * page, arena);
+                file.truncate(end);
+                Packed right =
+                        Products.packRight(b, false, false, summation.right(), mapped.asSlice(end - bytes, bytes));
+                Matrix c = Samples.rubbish(64, cols);
+                Products.multiply(left, Span.of(64), right, Span.of(cols), c, false, summation, 0);
+                assertSame(c, expected);
+            }
+        }
     }
 
     /** The sums of such segments do not fit in a float, and some are beyond either end of the grid. */
