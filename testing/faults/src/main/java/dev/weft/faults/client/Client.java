@@ -34,7 +34,7 @@ public final class Client {
     }
 
     public Call send(Statement statement) {
-        Gateway gateway = gateways.get(turn++ % gateways.size());
+        Gateway gateway = gateways.get(turn++ % gateways.size()).usedBy(name);
         Duration limit = statement.ask() == Ask.TRAIN ? INSISTING_LIMIT : STATEMENT_LIMIT;
         long start = recorder.now();
         List<List<String>> rows = List.of();

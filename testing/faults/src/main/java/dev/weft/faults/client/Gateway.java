@@ -25,10 +25,11 @@ import okhttp3.Response;
 /**
  * A gateway, under the name by which faults refer to it, and the three ways to talk to it: JDBC, HTTP and {@code weft}.
  *
+ * @param trustedUser the user's name where no password is asked
  * @param sharesResults whether queries have a client's defaults. Otherwise each is computed anew, and so reads its files
  * @param onShortcut is given each statement that was answered without a query
  */
-public record Gateway(String name, URI url, Optional<Login> login, boolean sharesResults, Consumer<String> onShortcut) {
+public record Gateway(String name, URI url, Optional<Login> login, String trustedUser, boolean sharesResults, Consumer<String> onShortcut) {
     /** The time limit for connecting. Left alone, the driver tries a dead or frozen gateway for two minutes. */
     private static final Duration CONNECTING = Duration.ofSeconds(8);
 
@@ -53,16 +54,21 @@ public record Gateway(String name, URI url, Optional<Login> login, boolean share
             .build();
 
     public Gateway(String name, URI url, Optional<Login> login) {
-        this(name, url, login, false, _ -> {});
+        this(name, url, login, System.getProperty("user.name"), false, _ -> {});
     }
 
     public Gateway as(String user, String password) {
         return new Gateway(
-                name, url, login.map(own -> new Login(user, password, own.certificate())), sharesResults, onShortcut);
+                name, url, login.map(own -> new Login(user, password, own.certificate())), trustedUser, sharesResults, onShortcut);
+    }
+
+    /** Queues go by the user's name, and the manual warns against sharing one. So each client has its own, where any will do. */
+    Gateway usedBy(String client) {
+        return new Gateway(name, url, login, client, sharesResults, onShortcut);
     }
 
     Gateway sharing(Consumer<String> onShortcut) {
-        return new Gateway(name, url, login, true, onShortcut);
+        return new Gateway(name, url, login, trustedUser, true, onShortcut);
     }
 
     public List<List<String>> query(String text) {
@@ -138,8 +144,7 @@ public record Gateway(String name, URI url, Optional<Login> login, boolean share
         }
     }
 
-    /** Where any name will do, those who share results take nothing from the others' quota of lookups. */
     private String user() {
-        return login.map(Login::user).orElse(sharesResults ? "dashboard" : System.getProperty("user.name"));
+        return login.map(Login::user).orElse(trustedUser);
     }
 }
