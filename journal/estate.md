@@ -184,3 +184,23 @@ The count still reads one manifest at a time, so on 400 nodes it may take longer
 
 **Two lookups went to the gateway that was away,** 17 s after its announcement. A save had stalled the catalog for three seconds, and `/ready` reads the catalog. We infer that the probes of all gateways timed out, on which the client stays with the gateway that it has.
 A gateway that knows a leader now gives its last answer once the read has taken half a second. With all witnesses paused, `/ready` took 0.5 s once and then 0.05 s, where it had timed out after 2 s. With the other gateways paused, it said 200 for about two seconds more, and then failed as before.
+
+## The cures, tried by someone who did not write them
+
+Three gateways and three workers of one thread, each in a network namespace, shared eleven cores of a Xeon (Emerald Rapids) at a load of over 100. Each trial ran once. **No answer was wrong, and no confirmed row was lost.**
+
+| Fault or load | What happened |
+|---|---|
+| A query of 1 to 2 s is sent just after a worker is paused or cut off, its link to the gateway is cut one way or both, or the leader is paused | It took 5.1 to 5.5 s in all five cases, and 0.8 s after a kill |
+| A follower, and then the leader, is cut off | `/ready` said 200 for 2.1 s more, and 503 at 5.5 s. Each later probe takes 5 s to fail, as before |
+| All witnesses take 3 s for a sync, and the leader is killed | One read failed after 5 s, and reads were back after 10. The others took up to 4.5 s. An append across the kill took 32 s, and was there once |
+| The same with 8 s | **There was no leader in the 18 s until the disks were quick again,** and every statement failed meanwhile. We did not wait longer |
+| Only the steps of a sync fail, on all nodes, during a write of 100 MB | With "no space" in four steps the write still succeeded, and its checksum was right. With nine I/O errors it failed, named a disk, and left no row |
+| One worker takes 1.5 s for a sync, while tables of 100 MB are written | It was sick after 9 s. We did not measure whether its own disk moved the 25 MB/s that would excuse it |
+| Twelve clients send appends of 90 kB without a pause, under one name and under twelve | Another user's lookups took 0.12 and 0.23 s at the median, and 0.9 s at worst. Alone they took 0.05. Nothing was refused |
+| Lists of 50,000 keys, in `IN`, `NOT IN` and `DELETE`, as numbers and as text | All right, in 7 to 8 s. On one node with 200 buckets they took 9.8 to 16.6 s of a processor, and 10.1 to 16.2 before the limit was raised |
+
+**Only a leader can say that witnesses are slow,** so the half minute does not hold during an election. By reading, that can need three syncs of a witness in a row. Calls then fail after five seconds, and the error calls the witnesses absent.
+That is older than the cures. We only corrected the design page, and added to the manual that busy disks get slack, and that `/ready` lags behind a cut.
+
+Not tried: a node whose calls are stuck while its heartbeats arrive, the patience of scans, and disks that are really at their limit.
