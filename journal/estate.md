@@ -187,7 +187,7 @@ A gateway that knows a leader now gives its last answer once the read has taken 
 
 ## The cures, tried by someone who did not write them
 
-Three gateways and three workers of one thread, each in a network namespace, shared eleven cores of a Xeon (Emerald Rapids) at a load of over 100. Each trial ran once. **No answer was wrong, and no confirmed row was lost.**
+Three gateways and three workers of one thread, each in a network namespace, shared fourteen cores of a Xeon (Emerald Rapids) at a load of over 100. Each trial ran once. **No answer was wrong, and no confirmed row was lost.**
 
 | Fault or load | What happened |
 |---|---|

@@ -608,3 +608,25 @@ All three long queries ended rightly on the gateways that were leaving. Only one
 
 **The loader** was given 136 variants of a CSV and a JSON file, as people and spreadsheets write them. None was misread, and nothing was changed. Thirteen were refused with their cause.
 Where numbers had units, brackets or other marks, the column stayed text, with a note that names the line and the value. A spreadsheet's serial dates load as the numbers that they are.
+
+## After the cures for slow disks and busy nodes
+
+Someone who had written none of the system ran these on fourteen shared cores, two at a time. Each ran once. **None showed lost data or a wrong answer.**
+The first has the tree of "Record why a join failed on busy nodes, and the leader's restart". The others have that of "Count scans by their ids in the test of kept samples", and the user names below. No later commit was checked.
+
+| Run | Seed | Load | Faults | Statements confirmed | Outcome |
+|---|--:|--:|--:|--:|---|
+| The outside checker, three gateways and four workers, 500 s | 1283049 | 90 to 240 | 24 | 8,310 of 12,107 | All 45 rules that had something to judge held, and so did the targets |
+| `weft faults --nodes 6 --seconds 360 --memory 1500M --iterations 60 --commit-every 5 --width 64 --corrections`, with scans of eight pieces | 2847661 | 180 to 290 | 7 | 3,224 of 4,704 | All 29 kept. **Recovery was slow:** 49 s without a commit after a gateway's kill, and 95 s without a read after a storm |
+| The same with `--racks 3 --seconds 480 --storms 0.2`, and the kinds of the run that broke `RESTARTS_UNNOTICED` | 2162947 | 120 to 290 | 4 | 5,450 of 6,767 | All 29 kept. Two kills missed the target for a commit, with 23 and 32 s |
+
+The first killed all nodes, drained one and flipped one's files. It wiped no disk, and had nothing to judge for `SPACE_RETURNS` and `STATUS_TRUTHFUL`.
+**The other two are thin evidence.** One gateway took 150 s to start, so few faults fitted in. We take that for the load, but did not compare with an older build. The second had a loss of power, an old disk and an overload, but no full disk.
+
+### The full queue was the load's fault
+
+The record of the run that broke is gone, so we played its queue by itself, at the slowest pace. Eight statements of one user all wait, since a lone user may have 16 places. When a second user's statement joins them, the line shrinks to six and three are refused. With a name each, none is.
+The checker had just two names, one for its dashboards and one for all other clients. The manual warns against that, and refusing the busiest user is what protects the others. So the system stays as it is, and each client now has its own name.
+
+No rule changed, and a full queue in a restart still breaks this one. But a client that sends one statement at a time now always has a place, so a restart that only makes statements pile up shows as time, which the rule does not judge.
+Fewer of the ordinary clients' lookups are beyond their share, too. **Nobody else has read this change yet.** The third run shows little: it had one announced restart, and its faults were not those of the run that broke, perhaps since we named the kinds in another order.

@@ -29,7 +29,13 @@ import okhttp3.Response;
  * @param sharesResults whether queries have a client's defaults. Otherwise each is computed anew, and so reads its files
  * @param onShortcut is given each statement that was answered without a query
  */
-public record Gateway(String name, URI url, Optional<Login> login, String trustedUser, boolean sharesResults, Consumer<String> onShortcut) {
+public record Gateway(
+        String name,
+        URI url,
+        Optional<Login> login,
+        String trustedUser,
+        boolean sharesResults,
+        Consumer<String> onShortcut) {
     /** The time limit for connecting. Left alone, the driver tries a dead or frozen gateway for two minutes. */
     private static final Duration CONNECTING = Duration.ofSeconds(8);
 
@@ -59,7 +65,12 @@ public record Gateway(String name, URI url, Optional<Login> login, String truste
 
     public Gateway as(String user, String password) {
         return new Gateway(
-                name, url, login.map(own -> new Login(user, password, own.certificate())), trustedUser, sharesResults, onShortcut);
+                name,
+                url,
+                login.map(own -> new Login(user, password, own.certificate())),
+                trustedUser,
+                sharesResults,
+                onShortcut);
     }
 
     /** Queues go by the user's name, and the manual warns against sharing one. So each client has its own, where any will do. */
