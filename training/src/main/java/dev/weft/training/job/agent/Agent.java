@@ -60,6 +60,7 @@ final class Agent implements RunCallbacks, AutoCloseable {
     private final VersionSaver saver;
     private final Supplier<VersionManifest> startingVersion;
     private final Map<Long, Lease> leases = new ConcurrentHashMap<>();
+    private final ScoringOrders orders = new ScoringOrders();
 
     private BlockExecutor.Running run;
     private Thread reporting;
@@ -125,7 +126,11 @@ final class Agent implements RunCallbacks, AutoCloseable {
         run.retile(retiling);
     }
 
-    JobCalls.Scored score(JobCalls.Scoring scoring, Validator validator) throws InterruptedException {
+    JobCalls.ScoreAnswer score(JobCalls.Scoring scoring, Validator validator) throws InterruptedException {
+        return orders.ask(scoring, JobCalls.SCORE_ANSWERED_WITHIN, () -> scoreShare(scoring, validator));
+    }
+
+    private JobCalls.Scored scoreShare(JobCalls.Scoring scoring, Validator validator) throws InterruptedException {
         ScoringNodes.Order order = Json.unpack(scoring.order(), ScoringNodes.Order.class);
         ScoringNodes.Share share = validator.shareOf(order);
         Model model = order.subject().model();

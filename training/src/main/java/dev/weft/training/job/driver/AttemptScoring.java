@@ -2,9 +2,12 @@ package dev.weft.training.job.driver;
 
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.rpc.Peer;
+import dev.weft.cluster.rpc.Rpc;
+import dev.weft.cluster.rpc.Unreachable;
 import dev.weft.training.job.control.DriverEvent;
 import dev.weft.training.job.layout.NodeAssignment;
 import dev.weft.training.job.protocol.AttemptAssignment.AssignedNode;
@@ -12,9 +15,12 @@ import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.scoring.ScoringNodes;
 import io.airlift.log.Logger;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -31,10 +37,11 @@ final class AttemptScoring implements ScoringNodes {
 
     private final ClusterNode cluster;
     private final Consumer<DriverEvent> events;
-    private final AtomicInteger orders = new AtomicInteger();
+    private final SortedSet<Integer> awaited = new TreeSet<>();
     private final AtomicInteger failures = new AtomicInteger();
     private volatile Optional<Lent> lent = Optional.empty();
     private volatile boolean trainingIsOver;
+    private int orders;
 
     AttemptScoring(ClusterNode cluster, Consumer<DriverEvent> events) {
         this.cluster = cluster;
@@ -88,12 +95,30 @@ final class AttemptScoring implements ScoringNodes {
     }
 
     private List<JobCalls.Scored> askAll(Lent to, Order order) {
-        var request = new JobCalls.Scoring(
-                to.run, orders.incrementAndGet(), Json.pack(to.nodes.plan().layout()), Json.pack(order));
+        JobCalls.Scoring request = begin(to.run, Json.pack(to.nodes.plan().layout()), Json.pack(order));
+        try {
+            return askAll(to, request);
+        } finally {
+            end(request);
+        }
+    }
+
+    private synchronized JobCalls.Scoring begin(RunId run, byte[] layout, byte[] order) {
+        orders++;
+        awaited.add(orders);
+        return new JobCalls.Scoring(run, orders, awaited.first(), layout, order);
+    }
+
+    private synchronized void end(JobCalls.Scoring request) {
+        awaited.remove(request.number());
+    }
+
+    private List<JobCalls.Scored> askAll(Lent to, JobCalls.Scoring request) {
+        Deadline deadline = Deadline.after(TIMEOUT, cluster.clock());
         List<Peer.Named> nodes =
                 to.nodes.seats().stream().map(AssignedNode::node).toList();
         List<JobCalls.Scored> answers = new CopyOnWriteArrayList<>();
-        FanOut.run(nodes, node -> answers.add(cluster.rpc().call(node, JobCalls.SCORE, request, TIMEOUT)), () -> {
+        FanOut.run(nodes, node -> answers.add(ask(cluster.rpc(), node, request, deadline)), () -> {
             // While the job trains, its state machine decides how long a node is waited for.
             if (!lent.map(Lent::run).equals(Optional.of(to.run))
                     || (trainingIsOver && !nodes.stream().map(Peer::id).allMatch(cluster.membership()::isAlive))) {
@@ -101,5 +126,26 @@ final class AttemptScoring implements ScoringNodes {
             }
         });
         return answers;
+    }
+
+    /** A call or its answer can be lost in a cut that the attempt survives, so silence is a reason to ask again. */
+    static JobCalls.Scored ask(Rpc rpc, Peer node, JobCalls.Scoring request, Deadline deadline) {
+        Duration patience = JobCalls.SCORE_ANSWERED_WITHIN.multipliedBy(2);
+        while (!deadline.passed()) {
+            try {
+                Optional<JobCalls.Scored> scored =
+                        rpc.call(node, JobCalls.SCORE, request, patience).scored();
+                if (scored.isPresent()) {
+                    return scored.get();
+                }
+            } catch (Unreachable e) {
+                if (!(e.getCause() instanceof SocketTimeoutException)) {
+                    throw e;
+                }
+                // The link may only be slow, and the answer large.
+                patience = patience.plus(JobCalls.SCORE_ANSWERED_WITHIN);
+            }
+        }
+        throw new ClusterException("The node at %s has not scored the held-out rows in time".formatted(node.address()));
     }
 }

@@ -40,15 +40,23 @@ public final class JobCalls {
 
     /**
      * @param number different for each order of the attempt
+     * @param oldestAwaited the driver asks no more for the answer to an order with a lower number
      * @param layout packed like the order, since both go to every node
      */
-    public record Scoring(RunId run, int number, byte[] layout, byte[] order) {}
+    public record Scoring(RunId run, int number, int oldestAwaited, byte[] layout, byte[] order) {}
 
     /** @param trouble why the node could not read its part, so that no node's losses hold */
     public record Scored(List<ScoringNodes.Piece> pieces, Optional<String> trouble) {}
 
-    /** The driver has all agents score rows together. */
-    public static final Endpoint<Scoring, Scored> SCORE = new Endpoint<>("job.score", Scoring.class, Scored.class);
+    /** @param scored nothing if the node is still at it, and the driver is to ask again */
+    public record ScoreAnswer(Optional<Scored> scored) {}
+
+    /** The driver has all agents score rows together. Each does so once, however often it is asked. */
+    public static final Endpoint<Scoring, ScoreAnswer> SCORE =
+            new Endpoint<>("job.score", Scoring.class, ScoreAnswer.class);
+
+    /** How long an agent keeps such a call before it says that it is still scoring. */
+    public static final Duration SCORE_ANSWERED_WITHIN = Duration.ofSeconds(5);
 
     /** The driver tells an agent that the attempt is over. */
     public static final Endpoint<RunId, Void> CLOSE = new Endpoint<>("job.close", RunId.class, Void.class);
