@@ -485,6 +485,12 @@ final class Referee implements World.Witness {
         return loss <= recorded * (1 + margin) && !declinesTooFar(lost, loss / recorded, margin);
     }
 
+    /** A trial gets no margin. */
+    boolean beatsRecordOf(Version lost, Version trial, Model model) {
+        long source = expectedByModel.get(model.id()).get(lost.number()).source;
+        return ToyValidator.loss(trial, source) < ToyValidator.loss(lost, source);
+    }
+
     private static boolean declinesTooFar(Version published, float rise, double margin) {
         return rise > 1 && (1 + published.standing().decline()) * rise - 1 > 3 * margin;
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Checks how a search ends: it keeps its best trial, and publishes that only if it beats what the model had. */
@@ -102,12 +103,15 @@ final class SearchReferee {
                         Versions.latest(before, model).stream(), Versions.published(before, model).stream())
                 .filter(rival -> !rival.isUntrained())
                 .toList();
-        boolean wins = !job.terms().unpublished()
-                && loss < ToyValidator.LOSS_OF_A_CONSTANT
-                && rivals.stream()
-                        .allMatch(rival -> loss < ToyValidator.loss(rival, source) || referee.isDestroyed(rival));
+        boolean eligible = !job.terms().unpublished() && loss < ToyValidator.LOSS_OF_A_CONSTANT;
+        Predicate<Version> beatenTonight = rival -> loss < ToyValidator.loss(rival, source);
+        // A lost rival counts by its recorded loss, unless it was scored before it was lost.
+        Predicate<Version> lost = referee::isDestroyed;
+        Predicate<Version> beatenOnRecord = rival -> referee.beatsRecordOf(rival, result.get(), model);
+        boolean mayWin = eligible && rivals.stream().allMatch(beatenTonight.or(lost.and(beatenOnRecord)));
+        boolean mustWin = eligible && rivals.stream().allMatch(beatenTonight.and(lost.negate().or(beatenOnRecord)));
         world.check(
-                moved == wins
+                (moved ? mayWin : !mustWin)
                         || (!moved && mayGoUnjudged(job, before, rivals))
                         || (!moved
                                 && referee.isTooBad(
