@@ -58,7 +58,7 @@ Three quarters of a check's bytes are float32 sums, which is the price of `predi
 ## What is left
 
 The check for a constant still scores its rows from the gateway, which is slow for a large model whose loss has not beaten a constant's. 267e831d moved it to the job's nodes, and scored the published version from a job's first commit on.
-**That commit and its branch, `w-checks-constant`, no longer exist,** so this paragraph is all that is left of it. It was never merged: it shifts the simulation's schedules, so that none has an unreadable piece, and two searches fail the referee. In the one that we replayed, a trial tied with the recorded loss of a lost published version and was withheld, as the manual says. `SearchReferee` takes a lost rival for beaten, so it seems to be the referee that must change. A hand-written classifier also loads its version on one node, to learn whether it predicts logits.
+**That commit and its branch, `w-checks-constant`, no longer exist,** so this paragraph is all that is left of it. It was never merged: it shifts the simulation's schedules, so that none has an unreadable piece, and two searches fail the referee. In the one that we replayed, a trial tied with the recorded loss of a lost published version and was withheld, as the manual says. `SearchReferee` took a lost rival for beaten. [Both faults of the test are mended.](starts-and-ends.md#a-check-that-waited-for-half-an-hour) A hand-written classifier also loads its version on one node, to learn whether it predicts logits.
 
 ## A second reader
 

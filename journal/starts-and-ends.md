@@ -95,6 +95,21 @@ On four nodes, two absences were called off after 1.5 s. The job stayed in its f
 
 A stop, a worker's kill and the leader's kill during a job's judging each left the undisturbed job's fingerprint, held-out loss and publication. A spare had the same 101 MB of live heap after it had prepared for a model of two million weights. No large program was tried.
 
-**Left open: a check can wait for half an hour.** In seed 11 of the simulation with tags, a node is cut off one way for a few seconds, just as the nodes are asked to score. The attempt survives, but the check never answers, presumably because that call was lost.
-`AttemptScoring` waits 30 minutes for it, and the state machine does not time a check, so nothing is committed meanwhile. The cure is to ask again under the same number.
-Seed 9 of the searches fails too: a trial that ties with a version is withheld, which the referee disputes. That is not traced.
+## A check that waited for half an hour
+
+In seed 11 of the simulation with tags, a node was cut off one way for a few seconds, just as the nodes were asked to score. The attempt survived, but the call was lost.
+It had a timeout of 30 minutes, and the state machine does not time a check, so nothing was committed meanwhile.
+
+| Option | Verdict |
+|---|---|
+| A shorter timeout | A large model's pass takes minutes, and would fail |
+| Send the same call again | A node that has had it would begin a second pass, and wait for peers that never come |
+| Close the attempt if a node shows no sign of the order | It needs that sign in every report, and costs iterations for a lost message |
+| **Ask until the answer comes, and score each order once** | Chosen. A start works the same way |
+
+A node now answers within 5 s, if only to say that it is still scoring. After 10 s of silence the driver asks again, and waits 5 s longer each time. A refused connection still ends the check at once.
+Each order names the oldest that is still awaited, so a node keeps only those answers. The price is that a long pass sends its order again every 5 s.
+
+**Two more failures of that run were the test's.** In seed 9 of the searches, the best trial had a loss of 1.006, as had the published version, which was lost. It was withheld, as the manual says, but `SearchReferee` took any lost rival for beaten.
+It now compares with that rival's record, and so also refuses a publication that it used to demand. Since a rival may have been scored before it was lost, either outcome passes where its record and tonight's rows disagree.
+And the thirty schedules of the sampling had met an unreadable piece only by luck. They still run, and five scripted ones now each lose a kept piece's copies, and must finish their job with a quiet run's bits.

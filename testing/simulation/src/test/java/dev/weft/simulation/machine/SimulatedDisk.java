@@ -109,6 +109,12 @@ public final class SimulatedDisk {
         inode.rotten = true;
     }
 
+    /** Takes a file away, if it is there, without the knowledge of the process that has mounted the disk. */
+    public void lose(String name) {
+        names.remove(name);
+        durableNames.remove(name);
+    }
+
     public void flipBit(String name, int position) {
         byte[] contents = contents(name).clone();
         contents[position] ^= 4;

@@ -109,7 +109,8 @@ final class SearchReferee {
         Predicate<Version> lost = referee::isDestroyed;
         Predicate<Version> beatenOnRecord = rival -> referee.beatsRecordOf(rival, result.get(), model);
         boolean mayWin = eligible && rivals.stream().allMatch(beatenTonight.or(lost.and(beatenOnRecord)));
-        boolean mustWin = eligible && rivals.stream().allMatch(beatenTonight.and(lost.negate().or(beatenOnRecord)));
+        boolean mustWin = eligible
+                && rivals.stream().allMatch(beatenTonight.and(lost.negate().or(beatenOnRecord)));
         world.check(
                 (moved ? mayWin : !mustWin)
                         || (!moved && mayGoUnjudged(job, before, rivals))

@@ -72,6 +72,27 @@ final class Simulation {
         return world.counts;
     }
 
+    /**
+     * A scripted schedule, whose one fault is that a scan's first piece loses all its copies once it is kept. The referee is not told, so it
+     * excuses nothing.
+     */
+    Map<String, Integer> runAndLoseAKeptPiece() {
+        world.withPieces = true;
+        world.run(() -> {
+            startCluster();
+            new StallWatch(world).start();
+            long target = 3;
+            insist("train", statements -> statements.train(new TrainRequest.ToVersion(target), 0, 0));
+            world.check(world.within(RECOVERY_MAX, () -> world.pieces.size() > 1), "No second piece is made");
+            world.servers.forEach(
+                    server -> server.disk.lose(world.pieces.getFirst().toString()));
+            awaitIdle();
+            world.check(clients.latestVersion() == target, "A lost piece has cost the job its result");
+            recover();
+        });
+        return world.counts;
+    }
+
     long steps() {
         return world.scheduler.steps();
     }

@@ -90,10 +90,18 @@ final class TrainingSimulationTest {
                         .withPieces()
                         .run());
         if (!Seeds.REPLAYING) {
-            assertThat(totals)
-                    .containsKeys(
-                            "committed version", "scan that went on", "scan that read nothing", "unreadable piece");
+            assertThat(totals).containsKeys("committed version", "scan that went on", "scan that read nothing");
         }
+    }
+
+    @Test
+    void aKeptPieceThatIsLostIsMadeAgain() {
+        Seeds.run(Seeds.count(5), seed -> {
+            Map<String, Integer> counts =
+                    new Simulation(seed, Optional.empty(), Seeds.REPLAYING).runAndLoseAKeptPiece();
+            assertThat(counts).containsKeys("unreadable piece", "scan that went on", "finished job");
+            return counts;
+        });
     }
 
     private static void runSchedules(boolean publishing, String... mustHappen) {

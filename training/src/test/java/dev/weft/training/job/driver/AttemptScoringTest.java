@@ -30,7 +30,8 @@ final class AttemptScoringTest {
     @Test
     void anOrderThatIsLostOrStillBeingScoredIsSoonSentAgain() {
         var silence = new Unreachable(NODE, "no answer", new SocketTimeoutException());
-        assertThat(ask(silence, new ScoreAnswer(Optional.empty()), silence, DONE)).isSameAs(SCORED);
+        assertThat(ask(silence, new ScoreAnswer(Optional.empty()), silence, DONE))
+                .isSameAs(SCORED);
     }
 
     @Test

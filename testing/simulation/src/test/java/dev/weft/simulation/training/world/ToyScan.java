@@ -56,10 +56,10 @@ record ToyScan(World world, Store store, Drawings drawings) {
         }
         world.signsOfScanning.add(store);
         long terms = sumUpTo(to, value) - sumUpTo(from, value);
-        return new KeptPieces.Made(
-                List.of(store.write(lease, CopyPlacement.upTo(2), ToyFeeds.encode(terms))
-                        .ref()),
-                to - from);
+        FileRef file = store.write(lease, CopyPlacement.upTo(2), ToyFeeds.encode(terms))
+                .ref();
+        world.pieces.add(file);
+        return new KeptPieces.Made(List.of(file), to - from);
     }
 
     private static long sumUpTo(int unit, long value) {

@@ -63,6 +63,9 @@ public final class World extends SimulatedWorld {
     /** Whether sources are read slowly and in pieces, which are kept. */
     public boolean withPieces;
 
+    /** The files that scans have made of their pieces, in order. */
+    public final List<FileRef> pieces = new ArrayList<>();
+
     /** Whether nodes now and then ignore a deal of turns, which is a planted bug. */
     public boolean ignoresDeals;
 
