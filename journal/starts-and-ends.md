@@ -109,6 +109,7 @@ It had a timeout of 30 minutes, and the state machine does not time a check, so 
 
 A node now answers within 5 s, if only to say that it is still scoring. After 10 s of silence the driver asks again, and waits 5 s longer each time. A refused connection still ends the check at once.
 Each order names the oldest that is still awaited, so a node keeps only those answers. The price is that a long pass sends its order again every 5 s.
+The mend shifts the schedules, so that seed 11 now has other faults. A scripted schedule therefore loses one order.
 
 **Two more failures of that run were the test's.** In seed 9 of the searches, the best trial had a loss of 1.006, as had the published version, which was lost. It was withheld, as the manual says, but `SearchReferee` took any lost rival for beaten.
 It now compares with that rival's record, and so also refuses a publication that it used to demand. Since a rival may have been scored before it was lost, either outcome passes where its record and tonight's rows disagree.

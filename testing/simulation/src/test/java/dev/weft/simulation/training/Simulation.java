@@ -5,6 +5,7 @@ import dev.weft.cluster.membership.MembershipRules;
 import dev.weft.simulation.training.world.Plant;
 import dev.weft.simulation.training.world.Server;
 import dev.weft.simulation.training.world.World;
+import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.JobDrawings;
 import dev.weft.training.job.records.Jobs;
@@ -89,6 +90,34 @@ final class Simulation {
             awaitIdle();
             world.check(clients.latestVersion() == target, "A lost piece has cost the job its result");
             recover();
+        });
+        return world.counts;
+    }
+
+    /** A scripted schedule, whose one fault is that one node's first order to score is lost. */
+    Map<String, Integer> runAndLoseAnOrderToScore() {
+        world.run(() -> {
+            startCluster();
+            Map<String, Object> options = Map.of(
+                    "label",
+                    "y",
+                    "hidden",
+                    List.of(8L, 8L),
+                    "optimizer",
+                    "sgd",
+                    "batch_size",
+                    16L,
+                    "geometry",
+                    "block = 2, layout = pipeline",
+                    "holdout",
+                    0.1,
+                    "validate_every",
+                    5L);
+            insist("replace", statements -> statements.createOrReplace(options, 4, 2));
+            world.network.callsToLose.add(JobCalls.SCORE.name());
+            insist("train", statements -> statements.train(new TrainRequest.ToVersion(12), 0, 2));
+            awaitIdle();
+            world.check(world.network.callsToLose.isEmpty(), "No order was lost");
         });
         return world.counts;
     }

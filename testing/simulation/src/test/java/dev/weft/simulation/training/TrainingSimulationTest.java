@@ -104,6 +104,13 @@ final class TrainingSimulationTest {
         });
     }
 
+    @Test
+    void aLostOrderToScoreDoesNotHoldUpItsJob() {
+        assertThat(new Simulation(Seeds.FIRST, Optional.empty(), Seeds.REPLAYING).runAndLoseAnOrderToScore())
+                .containsKeys("finished job", "scored in the executor")
+                .doesNotContainKey("scored elsewhere");
+    }
+
     private static void runSchedules(boolean publishing, String... mustHappen) {
         Map<String, Long> totals = Seeds.run(
                 Seeds.count(40), seed -> new Simulation(seed, Optional.empty(), Seeds.REPLAYING, publishing).run());

@@ -7,6 +7,7 @@ import dev.weft.training.job.protocol.JobCalls.Scored;
 import dev.weft.training.job.protocol.JobCalls.Scoring;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,7 +29,7 @@ final class ScoringOrders {
         } catch (TimeoutException _) {
             return new ScoreAnswer(Optional.empty());
         } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
             throw new IllegalStateException(e.getCause());
         }
     }

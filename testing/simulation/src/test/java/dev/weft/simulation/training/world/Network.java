@@ -12,6 +12,9 @@ public final class Network {
 
     public final List<Cut> cuts = new ArrayList<>();
 
+    /** The next call of each of these endpoints is lost. */
+    public final List<String> callsToLose = new ArrayList<>();
+
     /** The chance that a message is lost; as many again take up to half a minute, and as many of a job's come twice. */
     public double mischief;
 

@@ -58,7 +58,7 @@ final class SimulatedRpc extends EncodingRpc {
 
         void send() {
             Boot target = callee.boot;
-            if (!callee.powered || !world.network.carries(self, callee)) {
+            if (!callee.powered || !world.network.carries(self, callee) || world.network.callsToLose.remove(endpoint)) {
                 return;
             }
             if (target == null || !(peer.id().equals(Peer.ANYONE) || peer.id().equals(callee.id))) {
