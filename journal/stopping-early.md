@@ -44,7 +44,7 @@ What it does not do:
 ## Bloom filters
 
 They are Parquet's own, of at most 128 kB for a row group. Trino's defaults would hold 2 MB for each until the file ends, without counting it. Two traps: Trino's writer gives none to a `VARCHAR(n)`, so it is told that the text has no limit.
-And its reader hashes a key by the table's type, so we expected it to miss the rows of older files once `INTEGER` has become `BIGINT`, and their filters are not asked. But with that guard taken out the rows were still found, and we do not know why.
+And its reader hashes a key by the table's type, so we expected it to miss the rows of older files once `INTEGER` has become `BIGINT`, and their filters are not asked. With that guard taken out, the cluster's test still found the rows, and we do not know why. But `BloomFilterFilesTest` then finds 1 key of 100, so the guard is needed.
 A lookup still reads a byte for each row of the table, so at 40 TB it is no match for buckets.
 
 ## Manifests
@@ -56,6 +56,17 @@ It was not timed. Keeping each column deflated might hold three times more again
 
 Four faults were planted. The unit tests caught reads that never shrink, and a wrong weight of manifests. `BloomFiltersTest` passed without the guard above, and its count of rows read proves a filter's use only for the `UUID`, since `KeySearch` drops the other keys' rows before they are counted.
 `StoppingEarlyTest` passed with a search that took deleted rows for live ones, probably because it deletes less than a row group at each end.
+
+## A second reader
+
+`BloomFilterFilesTest` and a case that deletes more than a row group at each end now catch the two faults that survived.
+
+No answer was wrong in 378 random and 94 chosen queries of 24 columns, each compared with the same query under `IF(random() < 2, condition)`, which no bound can use. Three in four of the random ones read fewer rows than that.
+The columns had NaN, both zeros, NULLs, long texts, `CHAR` below a space, and times on both sides of 1970 in four zones. The tables were the release's, new ones with Bloom filters, widened ones with deleted rows, and a restored one.
+Views, old versions and prepared statements between writes were right too, and so were 273 queries while one worker of three was paused and another killed.
+
+One fault was found. The search counted bytes and rows, but not what its condition costs, which runs on one thread of the gateway before the query is admitted. With a `levenshtein_distance` of long texts, a test of `EXPLAIN` took 53 s to pass 100,000 rows.
+The search now ends once the condition has taken two seconds. That is by the clock, so a loaded gateway gives up sooner, which changes no answer.
 
 ## Measured
 

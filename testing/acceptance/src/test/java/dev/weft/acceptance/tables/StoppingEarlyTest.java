@@ -85,6 +85,37 @@ final class StoppingEarlyTest {
         assertThat(Footprint.of(sql, "SELECT id FROM ordered LIMIT 1").splits()).isEqualTo(1);
     }
 
+    @Test
+    void deletedRowsAreNotAmongTheFirst() {
+        createNumbers("thinned", 600);
+        sql.execute("DELETE FROM thinned WHERE id BETWEEN 1 AND 139999 OR id BETWEEN 460001 AND 599998");
+
+        assertThat(sql.rows("SELECT id FROM thinned ORDER BY id LIMIT 2"))
+                .containsExactly(List.of(0L), List.of(140_000L));
+        assertThat(sql.rows("SELECT id FROM thinned ORDER BY id DESC LIMIT 2"))
+                .containsExactly(List.of(599_999L), List.of(460_000L));
+        assertThat(sql.value("SELECT max(id) FROM thinned WHERE id < 599999")).isEqualTo(460_000L);
+        assertThat(sql.value("SELECT count(*) FROM (SELECT id FROM thinned LIMIT 10)"))
+                .isEqualTo(10L);
+    }
+
+    @Test
+    void aCostlyConditionIsLeftToTheWorkers() {
+        createNumbers("costly", 250);
+        String plan = "EXPLAIN SELECT id FROM costly WHERE %s LIMIT 1";
+        // This takes about a millisecond for each row, and holds for the same one.
+        String costly = "levenshtein_distance(lpad(CAST(id AS varchar), 700, 'a'), lpad('100000', 700, 'a')) = 0";
+
+        assertThat((String) sql.value(plan.formatted("id % 200000 = 100000"))).contains("up to its first rows");
+        assertThat((String) sql.value(plan.formatted(costly))).doesNotContain("up to its first rows");
+    }
+
+    private static void createNumbers(String table, int thousands) {
+        sql.execute("""
+                CREATE TABLE %s AS SELECT 1000 * a + b AS id
+                FROM UNNEST(sequence(0, %d)) s(a), UNNEST(sequence(0, 999)) t(b) ORDER BY 1""".formatted(table, thousands - 1));
+    }
+
     /** Its parts overlap in some columns. Texts differ only beyond their bounds, one part has NaN, and the rows at both ends are deleted. */
     private static void fill(String table, Random random) {
         sql.execute("""

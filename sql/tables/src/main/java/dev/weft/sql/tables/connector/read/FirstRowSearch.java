@@ -37,7 +37,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -53,6 +55,9 @@ public final class FirstRowSearch {
     /** Once it has enough rows, it spends no more than this on better ones, since a key that is in no order would have it go on for ever. */
     private static final long BETTERING_WORK_MAX = 4 << 20;
 
+    /** A condition may cost anything, and here it runs on one thread, before the query is admitted. */
+    private static final long CONDITION_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
+
     private static final long ROW_WORK = 4;
     private static final long OPENING_WORK = 128 << 10;
     private static final long KEYS_MAX = 100_000;
@@ -64,6 +69,8 @@ public final class FirstRowSearch {
     private final List<FileColumn> columns;
     private final Predicate<ManifestEntry> scanned;
     private long workLeft = WORK_MAX;
+    private long conditionNanos;
+    private boolean compiled;
 
     public FirstRowSearch(Store store, TableVersion version, FirstRows wanted) {
         this.store = store;
@@ -96,7 +103,7 @@ public final class FirstRowSearch {
             RoaringBitmap deleted = deletedIn(file);
             try (DataFileReader rows = open(file, deleted, 0, file.ref().size(), predicate)) {
                 while (isAffordable(rows) && rows.getNextSourcePage() instanceof SourcePage page) {
-                    found += wanted.matches().apply(page).length;
+                    found += matches(page).length;
                     if (found >= wanted.count()) {
                         return Optional.of(new End(file.ref(), rows.startOfCurrentGroup() + 1));
                     }
@@ -136,13 +143,24 @@ public final class FirstRowSearch {
                     // Those that follow promise even less.
                     return;
                 }
-                while (rows.getNextSourcePage() instanceof SourcePage page) {
+                while (workLeft > 0 && rows.getNextSourcePage() instanceof SourcePage page) {
                     best.offer(page);
                 }
                 workLeft -= workOf(rows);
             }
             workLeft = best.areEnough() && !hadEnough ? Math.min(workLeft, BETTERING_WORK_MAX) : workLeft;
         }
+    }
+
+    /** Ends the search if the condition has taken too long. Waiting for disks does not count, nor the first call, which compiles it. */
+    private int[] matches(SourcePage page) {
+        IntStream.range(0, wanted.columns().size()).forEach(page::getBlock);
+        long start = System.nanoTime();
+        int[] rows = wanted.matches().apply(page);
+        conditionNanos += compiled ? System.nanoTime() - start : 0;
+        compiled = true;
+        workLeft = conditionNanos > CONDITION_NANOS_MAX ? 0 : workLeft;
+        return rows;
     }
 
     private RoaringBitmap deletedIn(ManifestEntry file) {
@@ -207,7 +225,7 @@ public final class FirstRowSearch {
         }
 
         void offer(SourcePage page) {
-            int[] rows = wanted.matches().apply(page);
+            int[] rows = matches(page);
             if (rows.length == 0) {
                 return;
             }

@@ -243,11 +243,11 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         return (T) remembered.get(key);
     }
 
-    /** A statement changes one table at most. */
     public Store store() {
         return store;
     }
 
+    /** A statement changes one table at most. */
     public ChangeReads changeReads() {
         return remember(ChangeReads.class, ChangeReads::new);
     }
