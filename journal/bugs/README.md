@@ -399,6 +399,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A refit left the first biases at the shares of the old classes](first-biases-kept-the-old-classes.md) |  | fixed |
 | WRONG | [With few rare rows in a batch, their class was predicted too low](rare-class-was-predicted-too-low.md) |  | fixed |
 | WRONG | [A model that was drawn by class learned its rare rows by heart sooner](many-epochs-overfit-sooner-by-class.md) |  | fixed |
+| WRONG | [`max_by` and `min_by` lost their `ORDER BY`](max-by-lost-its-order.md) |  | fixed |
 | WRONG | [The counts of drawn rows were lost, or went to another class](counts-of-drawn-rows-went-astray.md) |  | fixed |
 | WRONG | [Where no class is thinned, one with under a row in a batch was predicted too low](rare-class-is-too-low-where-none-is-thinned.md) |  | fixed |
 | WRONG | [A class moved after a restore and a refit, and refits passed the limit of classes](a-class-moved-after-a-restore.md) | T4, V12 | fixed |

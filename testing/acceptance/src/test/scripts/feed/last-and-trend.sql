@@ -28,6 +28,12 @@ SELECT DISTINCT * FROM by_key;
 SELECT DISTINCT max_by(level, moment) OVER (PARTITION BY device) AS latest, regr_slope(level, moment) OVER (PARTITION BY device) AS trend FROM gauges;
 > latest | trend
 > 9.0 | 2.5941176470588236
+SELECT DISTINCT min_by(level, -moment ORDER BY level DESC) AS of_min, array_join(max_by(level, moment, 1 ORDER BY level), ' ') AS of_one FROM gauges GROUP BY device;
+> of_min | of_one
+> 9.0 | 7.0E0
+SELECT DISTINCT max_by(level, moment ORDER BY level) OVER (PARTITION BY device) AS in_window FROM gauges;
+> in_window
+> 7.0
 SELECT max_by(DISTINCT level, moment, 2) FROM gauges;
 > ERROR: A model's query cannot use max_by(DISTINCT value, key, n) of this type: select the distinct rows in a subquery instead
 

@@ -6,6 +6,9 @@ import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.Session;
+import io.trino.metadata.MetadataManager;
+import io.trino.metadata.ResolvedAggregationFunctionMetadata;
+import io.trino.metadata.ResolvedFunction;
 import io.trino.operator.aggregation.listagg.AbstractListaggAggregationState;
 import io.trino.operator.aggregation.state.LongDecimalWithOverflowAndLongState;
 import io.trino.spi.TrinoException;
@@ -19,12 +22,16 @@ import java.math.RoundingMode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Mends the states that aggregates keep. */
 public final class AggregateMends {
     private static final int VALUES_PER_CHUNK = 1024;
+
+    /** These keep the first of the rows that tie. */
+    private static final Set<String> FIRST_WINS = Set.of("max_by", "min_by");
 
     private AggregateMends() {}
 
@@ -47,6 +54,20 @@ public final class AggregateMends {
         return Int128.valueOf(new BigDecimal(sum)
                 .divide(BigDecimal.valueOf(state.getLong()), RoundingMode.HALF_UP)
                 .toBigInteger());
+    }
+
+    @Fault(
+            is = "`max_by` and `min_by` lose their `ORDER BY`, so the rows' order decides a tie",
+            cure = "It is kept",
+            test = "`ScriptsTest`")
+    @Mend("metadata/MetadataManager.getAggregationFunctionMetadata")
+    public static ResolvedAggregationFunctionMetadata keepOrderForTies(
+            MethodHandle original, MetadataManager metadata, Session session, ResolvedFunction function)
+            throws Throwable {
+        var usual = (ResolvedAggregationFunctionMetadata) original.invoke(metadata, session, function);
+        return FIRST_WINS.contains(function.name().functionName())
+                ? new ResolvedAggregationFunctionMetadata(true, usual.intermediateTypes())
+                : usual;
     }
 
     /** The writer takes the values in the last chunk to be their number modulo 1,024. */
