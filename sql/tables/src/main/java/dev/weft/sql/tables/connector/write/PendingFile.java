@@ -91,6 +91,9 @@ final class PendingFile implements AutoCloseable {
                 append(page, positions[index]);
             }
         }
+        if (writer != null && writer.fillsUpBy(strands.growth())) {
+            strands.releaseAll();
+        }
         countHeap();
     }
 

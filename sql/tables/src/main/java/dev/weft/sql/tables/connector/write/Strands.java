@@ -156,6 +156,11 @@ final class Strands {
         return heapBytes;
     }
 
+    /** The size of the rows that wait, as a share of those that are written. */
+    double growth() {
+        return (double) waiting.stream().mapToLong(strand -> strand.bytes).sum() / Math.max(1, bytesWritten);
+    }
+
     /** Writes the strand that takes the most memory, if any waits. */
     boolean releaseLargest() {
         if (waiting.isEmpty()) {

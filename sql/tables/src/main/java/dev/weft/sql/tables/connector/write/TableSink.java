@@ -2,7 +2,6 @@ package dev.weft.sql.tables.connector.write;
 
 import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
 
-import com.google.common.collect.Streams;
 import dev.weft.sql.spi.table.RowSizes;
 import dev.weft.sql.tables.catalog.TableColumn;
 import dev.weft.sql.tables.catalog.TableOperation;
@@ -74,6 +73,7 @@ final class TableSink implements ConnectorPageSink {
     private final List<Page> held = new ArrayList<>();
 
     private FileOrigin newRows;
+    private long heldMovesBytes;
     private volatile long heldBytes;
     private volatile long heapBytes;
     private volatile long finishedBytes;
@@ -213,17 +213,24 @@ final class TableSink implements ConnectorPageSink {
         writeHeld();
         List.copyOf(pending.keySet()).forEach(slot -> finishFile(slot, false));
         List<ManifestEntry> added = finished.finish();
-        List<Blob> runs = Blob.packed(
-                moves.stream().map(RowMoves::runs).toList(),
-                SENT_MOVES_BYTES_MAX,
-                () -> store.create(write.lease(), CopyPlacement.table()));
+        packMoves();
         return new FileChanges(
                 added,
                 added.isEmpty() ? DistinctCounts.NONE : DistinctCounts.of(distinct),
                 removed,
                 List.of(),
-                Streams.zip(moves.stream().map(RowMoves::output), runs.stream(), RowMoves::new)
-                        .toList());
+                List.copyOf(moves));
+    }
+
+    private void packMoves() {
+        List<Blob> runs = Blob.packed(
+                moves.stream().map(RowMoves::runs).toList(),
+                SENT_MOVES_BYTES_MAX,
+                () -> store.create(write.lease(), CopyPlacement.table()));
+        for (int index = 0; index < runs.size(); index++) {
+            moves.set(index, new RowMoves(moves.get(index).output(), runs.get(index)));
+        }
+        heldMovesBytes = 0;
     }
 
     @Override
@@ -307,8 +314,15 @@ final class TableSink implements ConnectorPageSink {
             heapBytes -= file.heapBytes();
             ManifestEntry entry = file.finish(full);
             finished.add(entry);
-            file.movesTo(entry.ref()).ifPresent(moves::add);
+            file.movesTo(entry.ref()).ifPresent(ofFile -> {
+                moves.add(ofFile);
+                heldMovesBytes += ofFile.runs().length();
+            });
             finishedBytes += entry.tree().bytes();
+        }
+        // A merge that sorts notes some bytes for every row, which can be far more than its files have.
+        if (heldMovesBytes > heapBytesMax / 8) {
+            packMoves();
         }
     }
 

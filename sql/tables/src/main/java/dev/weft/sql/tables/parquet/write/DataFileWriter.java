@@ -64,6 +64,11 @@ public final class DataFileWriter implements AutoCloseable {
         return encoder.isFull();
     }
 
+    /** Whether it would reach a file's size if it grew by this share. */
+    public boolean fillsUpBy(double growth) {
+        return encoder.writtenBytes() * (1 + growth) >= Encoder.FILE_BYTES;
+    }
+
     public long heapBytes() {
         return encoder.heapBytes();
     }
