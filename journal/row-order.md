@@ -56,3 +56,17 @@ Three nodes of 2 GB on eleven cores of an Emerald Rapids Xeon at a load of 70 to
 
 The share of rows is the order's gain by itself, and the orders' size is the encodings'. Deltas and Zstandard were not measured apart. Generated ids and times flatter deltas.
 **The target of 2% of the bytes was missed.** The rows that were read account for under 3 MB. The rest is probably footers, which each split of a file reads again. Lookups and single appends were not timed.
+
+## A second reader's trials
+
+On three nodes of 2 GB, some forty columns of most types came back as written from plain, bucketed, sorted and vector files: extremes, deltas of every width, pages of NULLs, nested values and texts of 900 kB.
+So they did after widening, through lookups, and, for ten of the columns, when Arrow read a backup and an unloaded file. A model had one fingerprint from four layouts of its source.
+54 deletes and updates beside 25 sorting merges matched a model of the rows. No answer was wrong, but three limits were broken:
+
+| Fault | Cause | Mend |
+|---|---|---|
+| Writes with `ORDER BY` or `sorted_by` failed for memory, even after spilling | A sort keeps its last rows if they just fit the query's limit, and can then no longer spill them for the writer | They spill if the query holds over half of its limit. This holds for every sort, and its cost to queries was not timed |
+| Files reached 170 MB | Waiting strands were added to a file that was full already | They are written once they would fill it, at its compression so far |
+| A sorting merge held a few bytes for every row until it ended. This was found by reading | Its moves no longer form runs, and a step of 128 MB can now have hundreds of millions of rows | The moves of finished files go to the store |
+
+A write's `ORDER BY` still draws Trino's warning that it may have no effect.

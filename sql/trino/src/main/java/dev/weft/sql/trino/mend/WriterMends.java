@@ -5,6 +5,11 @@ import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.tables.parquet.write.ChunkChoices;
 import dev.weft.sql.trino.reflect.PrivateField;
+import io.airlift.concurrent.MoreFutures;
+import io.trino.memory.QueryContext;
+import io.trino.memory.context.LocalMemoryContext;
+import io.trino.operator.OrderByOperator;
+import io.trino.operator.TaskContext;
 import io.trino.operator.exchange.ScaleWriterExchanger;
 import io.trino.parquet.writer.PrimitiveColumnWriter;
 import io.trino.parquet.writer.valuewriter.ValuesWriter;
@@ -20,6 +25,7 @@ import io.trino.sql.tree.TableSubquery;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -108,6 +114,40 @@ public final class WriterMends {
     @Mend("sql/analyzer/Analysis.isOrderByRedundant")
     public static boolean keepOrderOfWrite(MethodHandle original, Analysis analysis, OrderBy order) throws Throwable {
         return (boolean) original.invoke(analysis, order) && !ordersWrittenRows(analysis.getStatement(), order);
+    }
+
+    @Fault(
+            is = "A sort's last rows may take all of a query's memory, so the writers after it fail",
+            cure = "They spill if the query holds over half of its limit",
+            test = "`SortMemoryTest`")
+    @Mend("operator/OrderByOperator.finish")
+    public static void leaveRoomAfterSort(MethodHandle original, OrderByOperator sort) throws Throwable {
+        if (sort.needsInput() && Sorts.REVOKING.get(sort).isEmpty() && Sorts.crowdsItsQuery(sort)) {
+            MoreFutures.getFutureValue(sort.startMemoryRevoke());
+            sort.finishMemoryRevoke();
+        }
+        original.invoke(sort);
+    }
+
+    private static final class Sorts {
+        /** A smaller sort frees too little to be worth a file. */
+        static final long SPILLED_BYTES_MIN = 1 << 20;
+
+        static final PrivateField<Optional<?>> REVOKING = PrivateField.of(OrderByOperator.class, "finishMemoryRevoke");
+        static final PrivateField<LocalMemoryContext> HELD =
+                PrivateField.of(OrderByOperator.class, "revocableMemoryContext");
+
+        /** Counts what its task's other sorts could still spill too, since they may be ending at this moment. */
+        static boolean crowdsItsQuery(OrderByOperator sort) {
+            TaskContext task = sort.getOperatorContext()
+                    .getDriverContext()
+                    .getPipelineContext()
+                    .getTaskContext();
+            QueryContext query = task.getQueryContext();
+            long bytes = query.getUserMemoryReservation()
+                    + task.getTaskMemoryContext().getRevocableMemory();
+            return HELD.get(sort).getBytes() >= SPILLED_BYTES_MIN && bytes > query.getMaxUserMemory() / 2;
+        }
     }
 
     private static boolean ordersWrittenRows(@Nullable Node statement, OrderBy order) {

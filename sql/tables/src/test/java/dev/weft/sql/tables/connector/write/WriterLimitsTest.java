@@ -4,7 +4,6 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.testkit.MemoryCluster;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableColumn;
 import dev.weft.sql.tables.catalog.TableDefinition;
@@ -19,6 +18,7 @@ import dev.weft.sql.tables.connector.handle.WriteHandle;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
+import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.LongArrayBlock;
@@ -69,7 +69,9 @@ final class WriterLimitsTest {
         FileChanges written = sink.finishFiles(List.of());
 
         assertThat(written.added()).allMatch(file -> file.tree().bytes() < 130 << 20);
-        assertThat(written.added().stream().mapToLong(file -> file.tree().rows()).sum())
+        assertThat(written.added().stream()
+                        .mapToLong(file -> file.tree().rows())
+                        .sum())
                 .isEqualTo((long) pages * PAGE_ROWS);
     }
 
