@@ -204,7 +204,9 @@ class HiddenRowsTest {
     @Test
     void aLookupThroughAViewStillSkipsFiles() {
         admin.execute("CREATE TABLE wide AS SELECT id, id % 2 = 0 even FROM UNNEST(sequence(1, 100)) t(id)");
-        admin.execute("INSERT INTO wide SELECT id, true FROM UNNEST(sequence(1001, 9000)) t(id)");
+        // Consecutive ids would take next to no bytes.
+        admin.execute(
+                "INSERT INTO wide SELECT 1001 + crc32(md5(to_big_endian_64(id))), true FROM UNNEST(sequence(1001, 9000)) t(id)");
         share("evens", "SELECT id FROM wide WHERE even");
         assertThat(reader.longValue("SELECT id FROM evens WHERE id = 4")).isEqualTo(4);
         String tasks = """
