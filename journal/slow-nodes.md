@@ -56,6 +56,26 @@ In `LaggardTest`, on three local nodes, a node that had been slowed was back 32 
 The same reading found that a layout planned for the next attempt was used even if a node had joined meanwhile, and that nobody then asked about
 the newcomer again; and that the layout planned for a returning node was thrown away, and planned again while all nodes stood idle.
 
+## A laggard that loses all its tiles
+
+`LaggardTest` once waited three minutes for an eviction, at a load of 245. Its log ended with an early shift of shares, from 12.43 s an iteration to 1.27 s.
+We guessed that the crawling node had kept too little work to meet a pause, and that every micro-batch still waited for it. Offering the balancer that
+model with one node at a tenth to a fiftieth of the others' speed showed something simpler: in 22 of 24 cases its fresh search gave the node no tile at all.
+The failed run's layout was not logged, so we infer that this is what happened there.
+
+Such a node holds nobody up, but it shows no speed. Only a speed that has lasted 12 s makes a laggard, only spares are measured again, and the forecast
+for an idle node stays what the plan assumed. So it stayed seated and idle for the rest of the attempt, even after it had recovered. It was evicted only
+if a review came while those 12 s still held some of its work.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse shifts that leave a node without tiles | It gives up the best layout just when a node is slowest |
+| Take the planned speed of every node without tiles | Some never had any, and their idle readings could make laggards of the nodes at work |
+| **Keep the speed that a node showed as it lost its last tile** | It is evicted, measured again and taken back like any laggard. Chosen |
+
+Grids that line up are exempt, since the balancer parks nodes there on purpose and uses them again. A node that loses its tiles at more than 0.3 of the
+usual speed is still not measured again. We saw none lose them at a fifth of the fastest node's speed.
+
 ## What is left
 
 Bursts. In a trace of 100 machines, one node needs 18 s in one iteration after 8 s in the one before, and it is busy the

@@ -3,6 +3,7 @@ package dev.weft.training.job.layout;
 import dev.weft.executor.RunProfile;
 import dev.weft.executor.WorkCounters;
 import dev.weft.planner.cost.NodeLoad;
+import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.Machine;
 import dev.weft.training.job.control.NodeProcessId;
 import java.util.ArrayList;
@@ -31,6 +32,10 @@ public final class SpeedObservations {
     private RunProfile[] warm = {};
     private RunProfile[] latest = {};
     private final List<SpeedEstimate> estimates = new ArrayList<>();
+
+    /** By place, the speed of each node at the moment when a shift took its last tile. */
+    private final Map<Integer, Double> flopsWhenIdled = new HashMap<>();
+
     private NodeAssignment nodeAssignment;
 
     public SpeedObservations(NodeAssignment nodeAssignment) {
@@ -43,6 +48,15 @@ public final class SpeedObservations {
 
     /** Notes that the nodes have new shares, and that any in further places have joined. */
     public synchronized void retiled(NodeAssignment next) {
+        Layout layout = next.plan().layout();
+        for (int place : places.values()) {
+            // Where grids line up, the balancer parks nodes on purpose, and gives them tiles again by itself.
+            if (layout.linedUp() || layout.hasTiles(place)) {
+                flopsWhenIdled.remove(place);
+            } else {
+                expectedFlops(place).ifPresent(flops -> flopsWhenIdled.putIfAbsent(place, flops));
+            }
+        }
         nodeAssignment = next;
         for (NodeProcessId worker :
                 next.workers().subList(places.size(), next.workers().size())) {
@@ -106,19 +120,25 @@ public final class SpeedObservations {
         return OptionalDouble.of(changed ? recent : 2 / (1 / recent + 1 / usual.orElseThrow()));
     }
 
-    /** By node id, the speeds that have lasted too long to be a burst. */
+    /**
+     * By node id, the speeds that have lasted too long to be a burst. A node that has been without tiles for that long shows none, and keeps
+     * the speed at which it lost them. Otherwise it would stay seated and idle for good, since only spares are measured again.
+     */
     synchronized Map<String, Double> lastingSpeeds() {
         Map<String, Double> speeds = new HashMap<>();
         places.forEach((node, place) -> {
             SpeedEstimate estimate = estimates.get(place);
             double iteration = prices(place).perIteration();
             estimate.flops(LASTING_SECONDS, LASTING_ITERATIONS * iteration)
-                    .ifPresent(flops -> speeds.put(
-                            node,
-                            Math.max(
-                                    flops,
-                                    estimate.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration)
-                                            .orElse(0))));
+                    .ifPresentOrElse(
+                            flops -> speeds.put(
+                                    node,
+                                    Math.max(
+                                            flops,
+                                            estimate.flopsUpTo(RECENT_SECONDS, RECENT_ITERATIONS * iteration)
+                                                    .orElse(0))),
+                            () -> Optional.ofNullable(flopsWhenIdled.get(place))
+                                    .ifPresent(flops -> speeds.put(node, flops)));
         });
         return speeds;
     }

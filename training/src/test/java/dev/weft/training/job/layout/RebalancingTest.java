@@ -303,6 +303,40 @@ final class RebalancingTest {
     }
 
     @Test
+    void aLaggardThatLosesAllItsTilesInAShiftIsStillLeftOutAndTakenBack() {
+        var options = Map.<String, Object>of(
+                "label",
+                "y",
+                "hidden",
+                Collections.nCopies(4, 1024L),
+                "batch_size",
+                4096L,
+                "geometry",
+                "block = 32, layout = pipeline");
+        var model = new Model(
+                "m",
+                "id",
+                Instant.EPOCH,
+                ModelDefinition.of(options, MODEL.definition().source(), Optional.empty()),
+                new Model.Inputs(MODEL.inputs().encoding(), 2, 3, 5000, 0));
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
+        AttemptLayout first = layoutController.assign(model, -1, all, List.of(), Optional.empty());
+        NodeProcessId laggard = first.assignment().workers().get(SLOW);
+        Run run = new Run(first, SLOW);
+        run.iterate(1, 25);
+        assertThat(layoutController.review(first, HOUR, 0)).containsInstanceOf(LayoutController.Shift.class);
+        run.assignment = first.assignment();
+        assertThat(run.assignment.plan().layout().hasTiles(SLOW)).isFalse();
+
+        run.iterate(60, 25);
+        assertThat(layoutController.review(first, HOUR, 30_000)).containsInstanceOf(LayoutController.Reassign.class);
+        AttemptLayout second = layoutController.assign(model, -1, all, List.of(), Optional.of(first));
+        assertThat(second.assignment().workers()).hasSize(2).doesNotContain(laggard);
+        assertThat(layoutController.reconsider(second, all, HOUR, 90_000)).isPresent();
+    }
+
+    @Test
     void aLaggardThatHasRecoveredIsTakenBack() {
         AttemptLayout first = sit(Optional.empty());
         NodeProcessId laggard = first.assignment().workers().get(SLOW);
@@ -658,7 +692,7 @@ final class RebalancingTest {
                 for (int place = 0; place < loads.size(); place++) {
                     NodeLoad load = loads.get(place);
                     // Links that work while a node waits do not count towards its busy time.
-                    double links = needed[place] * load.networkSeconds() / load.busySeconds();
+                    double links = needed[place] == 0 ? 0 : needed[place] * load.networkSeconds() / load.busySeconds();
                     double busy = (needed[place] - links) / (1 - links / seconds);
                     WorkCounters before = totals.get(place);
                     totals.set(
