@@ -73,6 +73,9 @@ if a review came while those 12 s still held some of its work.
 | Take the planned speed of every node without tiles | Some never had any, and their idle readings could make laggards of the nodes at work |
 | **Keep the speed that a node showed as it lost its last tile** | It is evicted, measured again and taken back like any laggard. Chosen |
 
+On three local nodes, with evictions held back by hand until a node had been without tiles for 25 s, the first shift did take all the crawling node's tiles.
+It kept its figure of 1.5 GFLOP/s against about 140, was evicted at the first review allowed, and came back.
+
 Grids that line up are exempt, since the balancer parks nodes there on purpose and uses them again. A node that loses its tiles at more than 0.3 of the
 usual speed is still not measured again. We saw none lose them at a fifth of the fastest node's speed.
 
