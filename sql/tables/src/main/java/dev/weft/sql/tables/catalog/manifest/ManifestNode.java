@@ -14,6 +14,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,8 +86,8 @@ record ManifestNode(List<ManifestEntry> entries, DistinctCounts distinct) {
                 sketches.put(in.readUTF(), in.readNBytes(in.readInt()));
             }
             return new ManifestNode(List.copyOf(entries), new DistinctCounts(sketches));
-        } catch (IOException e) {
-            throw new UncheckedIOException("A table's manifest is malformed", e);
+        } catch (IOException | BufferUnderflowException e) {
+            throw new UncheckedIOException("A table's manifest is malformed", new IOException(e));
         }
     }
 
