@@ -108,7 +108,7 @@ final class SharingTest {
     @Test
     void aJoinThatKeepsFewRowsRunsOnlyItsScanOnTheWorkers() {
         sql.execute("""
-                CREATE TABLE sales AS SELECT n AS id, 1 + n % 1000 AS n, n * 48271 % 99991 AS amount
+                CREATE TABLE sales AS SELECT n AS id, 1 + n % 1000 AS n, crc32(to_big_endian_64(n)) AS amount
                 FROM TABLE(sequence(start => 1, stop => 1000000)) t(n)""");
         try (Sql session = cluster.connect()) {
             session.execute("SET SESSION join_distribution_type = 'PARTITIONED'");
