@@ -49,7 +49,7 @@ Five workers of one thread and three gateways shared eleven cores of an Intel Xe
 | 4 | 1,000,000 | 10.7 |
 
 Both began on cold nodes, and count all that the workers did, with taking the two further copies. Small days cost their statements, so a rehearsal should take few days. At 10.7, 16 GB a node take 500 s.
-We have not seen whether thirty statements keep 100 nodes busy. Eight at once on one node of 3 GB did not run out of memory. A client that was killed with twelve days under way was started again, and the counts were right.
+Eight at once on one node of 3 GB did not run out of memory. A client that was killed with twelve days under way was started again, and the counts were right.
 
 On the four days, a job of 270 s had a rack restarted with notice during its scan, then the leader, and then a worker killed. All 1,830 answers were right, and 282 appends and five corrections were there once.
 The held-out loss was 0.028, where a constant has 0.031. On 130,000 shipments the same label is overfitted within seconds, and the result is rightly withheld.
@@ -58,9 +58,46 @@ One append failed in the leader's restart: [`/ready` lagged behind the refusals]
 It then shows as "Error fetching next", since the driver repeats a 503 at the same gateway, and it counts as failed.
 After that fix, a job of 130 s on 350,000 shipments had its leader restarted with notice and a worker paused for 25 s, beside 1,000 corrections a minute. None of its 892 statements failed or was wrong.
 
+## Two runs on 100 machines
+
+The machines were virtual AMD EPYCs with VNNI, of one core and 4 GiB, with disks capped at 48 MiB/s. Their hosts withheld about a tenth of their time. The tables had 1.25 billion shipments and 5 billion readings, which is 14.3 GB a node with copies.
+That is short of the 16, since we stopped filling after 15 minutes. `CREATE MODEL` took 70 s before the disks were capped. **Neither run lasted the hour.** We stopped the first to take the mends of the sections below, and the second had 36 minutes.
+Both had all four faults. The second went on from the first's model, and has nothing of [stopping early](stopping-early.md) or [row order](row-order.md). The mends came together, so no gain here belongs to one of them alone.
+
+| | [8ee9531](runs/20270110T132359-estate-8ee9531.json) | [d477f15](runs/20270110T141133-estate-d477f15.json) | Target |
+|---|--:|--:|--:|
+| Published rows, over the steady rate times the clock | 34% | **59%** | 85% |
+| Rows a second in the night; alone afterwards | 345; 1,015 | 537; 907 | |
+| `TRAIN` to the first iteration, over one pass | 6.2 | **3.0** | 1.5 |
+| The same, alone afterwards | 1.9 | 1.3 | |
+| Lookups' median and p99, ms | 40, 3,798 | 27, **708** | 100 |
+| Wrong answers; lost writes | 0; 0 | 0; 0 | None |
+| Failed statements; of them, by an announced restart | 328; at least 2 | 5; 0 | None by a restart |
+| Attempts | 19 | 5 | |
+| A pass: seconds, and GB from the disks | 85, 294 | 80, 130 | |
+| An append's median, and a correction's, s | 1.5, 17.5 | 0.25, 11 | |
+| Held-out loss, where a constant has 0.031 | 0.0263 | 0.0263 | |
+
+The held-out loss did not fall between iterations 100 and 266, so this label says nothing of what further rows are worth.
+
+**Three targets are missed.** This is where the second run's 2,210 s went.
+
+| Phase | Seconds | What it waited for |
+|---|--:|---|
+| Until the first iteration had ended | 238 | The scan, beside analysts and a rack's restart |
+| Iterations before the silent rack | 11.3 each | The busiest node, which worked for 10.7 s. The mean node computed for 3.6 and served its links for 2.6 |
+| While it was silent, on 90 nodes | 16.8 each | The busiest node again, at 15.8 s. Repair was running |
+| After it had come back | 12.9 each | The same, at 12.2 s. The job grew into ragged grids on all 100 |
+| From the last commit to the end | About 50 | Judging, whose float32 sums are [slow on these links](starts-and-ends.md) |
+
+Alone, an iteration took 9.0 s, and 8.1 after the first run, where the planner expects 5.8. We do not know whether the second build or the hosts made that difference. So analysts and faults cost a quarter of an iteration's rate, and uneven machines more.
+Each of the four faults cost one attempt. The five failures came within 16 s in which one gateway logged pauses of up to 1.4 s, with no fault of ours. From the leader's restart on, the p99 of lookups outside bursts was about 300 ms.
+
+**Wrong guesses.** We expected the tables in 500 s, and they took 890 for nine tenths. We expected the faults to cost most, and the first run lost more to disks that were merely busy.
+
 ## Disks at their limit
 
-In forty minutes on 100 machines, whose disks move 48 MiB/s, the job lost its catalog, a scan and thirteen attempts, with no fault behind any of them. **None of the cures has run on such disks yet.** They rest on that run's logs and counters, on unit tests, and on one quick disk.
+In forty minutes on 100 machines, whose disks move 48 MiB/s, the job lost its catalog, a scan and thirteen attempts, with no fault behind any of them. The cures below were built before the second run, from the first one's logs and counters, unit tests, and one quick disk.
 
 | What was seen | Cause | Cure |
 |---|---|---|
@@ -108,7 +145,7 @@ At first one read of 20 ms turned them on, which happened in two runs of three. 
 
 ## Analysts and writers
 
-These are from the first half hour of the first run on 100 machines, which had none of the changes below. **None of them has been measured there since.** Times are medians in seconds, and each column is one stretch of that run.
+These are from the first half hour of the first run on 100 machines, which had none of the changes below. The second run had them all, and refused no append. Times are medians in seconds, and each column is one stretch of that run.
 
 | | The first minutes of the source's scan | Its join, which kept failing | Six minutes of iterating, with saves and a kill |
 |---|--:|--:|--:|

@@ -629,4 +629,4 @@ The record of the run that broke is gone, so we played its queue by itself, at t
 The checker had just two names, one for its dashboards and one for all other clients. The manual warns against that, and refusing the busiest user is what protects the others. So the system stays as it is, and each client now has its own name.
 
 No rule changed, and a full queue in a restart still breaks this one. But a client that sends one statement at a time now always has a place, so a restart that only makes statements pile up shows as time, which the rule does not judge.
-Fewer of the ordinary clients' lookups are beyond their share, too. **Nobody else has read this change yet.** The third run shows little: it had one announced restart, and its faults were not those of the run that broke, perhaps since we named the kinds in another order.
+Fewer of the ordinary clients' lookups are beyond their share, too. A second reader accepted it: the promise is to analysts with names of their own, and `HostileClientsTest` still fills the queue. The third run shows little: it had one announced restart, and its faults were not those of the run that broke, perhaps since we named the kinds in another order.

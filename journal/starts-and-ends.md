@@ -114,3 +114,5 @@ The mend shifts the schedules, so that seed 11 now has other faults. A scripted 
 **Two more failures of that run were the test's.** In seed 9 of the searches, the best trial had a loss of 1.006, as had the published version, which was lost. It was withheld, as the manual says, but `SearchReferee` took any lost rival for beaten.
 It now compares with that rival's record, and so also refuses a publication that it used to demand. Since a rival may have been scored before it was lost, either outcome passes where its record and tonight's rows disagree.
 And the thirty schedules of the sampling had met an unreadable piece only by luck. They still run, and five scripted ones now each lose a kept piece's copies, and must finish their job with a quiet run's bits.
+
+A second reader accepted the referee's new rule for a lost rival, which follows the manual and is looser only where the order of loss and scoring decides, and the scripted loss of a piece, which demands more than the luck that it replaces.

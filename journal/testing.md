@@ -452,3 +452,19 @@ The balancer's changes only leave out moves, and the change to the sweeper was t
 
 A trial of six minutes with `--threads 4`, and so with G1, ran on three cores. It had the first of the balancer's fixes, and the one that we took back. Its groups moved five times in the first four minutes, and no node held anything after the job.
 It **failed** on both gateways' memory and on one's live heap, in quarters in which code is still being compiled. Under G1 one gateway's heap moved between 335 and 553 MB, and what counts as its live heap between 152 and 214, so a whole night may fail on that alone.
+
+## The tenth night
+
+It ran f23c0cf with the seed 105146 and `--threads 4`, and so with G1, on three cores of an Emerald Rapids whose other cores were overloaded. It had 29 faults. **It failed on memory.** These are kB a minute, against limits of 500.
+
+| Check | Gateway 0 | Gateway 2 |
+|---|--:|--:|
+| Resident memory beside the job | **964** | **2,940** |
+| Live heap | 219 | **1,075** |
+| The job on all nodes, which the present rule adds to each | **664** | **664** |
+| The disks, beyond what appends explain | 309 | 309 |
+
+So the disks passed, and no node held anything for the job a minute after it. All 14,437 answers that could be checked were right, and the bits equalled the quiet run's up to version 50,100, where we ended that run.
+
+Gateway 2 did not creep. Read every quarter of an hour, it had 926 to 956 MB until the 45th minute, and 1,158 to 1,230 from the 60th on. Its live heap went from about 200 MB to about 260 in the same step.
+It held no share of the job in those first three readings, and one in all later ones. We suppose that training and leading take that heap, and did not trace it. Code and classes still gained 42 MB in 105 minutes, which is most of the allowance.
