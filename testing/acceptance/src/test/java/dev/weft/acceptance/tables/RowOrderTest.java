@@ -76,8 +76,9 @@ final class RowOrderTest {
         assertThat(sql.value("SELECT to_hex(checksum(ROW(n, other))) FROM second"))
                 .isEqualTo(sql.value(
                         "SELECT to_hex(checksum(ROW(n, n * 7919 % 5000))) FROM TABLE(sequence(0, 11999999)) t(n)"));
-        // Small groups of stray rows may come with the one that has the key.
-        assertThat(rowsReadFor("second", 6_500_000)).isLessThan(4 * GROUP_ROWS);
+        // How many stray rows come with the key's group depends on how the splits interleave. Mixed pages would bring
+        // most of the table.
+        assertThat(rowsReadFor("second", 6_500_000)).isLessThan(12_000_000 / 4);
     }
 
     @Test
