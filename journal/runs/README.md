@@ -250,3 +250,6 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | [2027-01-09 10:47:54](20270109T104754-night-377fade.json) | 377fade | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |
 | [2027-01-09 16:26:36](20270109T162636-night-a879f6d.json) | a879f6d | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |
 | [2027-01-09 20:35:10](20270109T203510-night-e2a7d66.json) | e2a7d66 | `weft bench night --quiet-cores 30-31 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |
+| [2027-01-10 13:23:59](20270110T132359-estate-8ee9531.json) | 8ee9531 | `weft bench estate run --server URL --records FOLDER --corrections 1000` | 100 of one core |
+| [2027-01-10 14:11:33](20270110T141133-estate-d477f15.json) | d477f15 | `weft bench estate run --server URL --records FOLDER --corrections 1000 --seconds 2160` | 100 of one core |
+| [2027-01-10 14:12:38](20270110T141238-night-f23c0cf.json) | f23c0cf | `weft bench night --threads 4 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |
