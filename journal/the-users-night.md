@@ -77,3 +77,9 @@ That would not have saved this run, whose check began before the verdict. A comm
 - **Shares do not settle.** They shifted 19 times in 86 iterations, mostly for a promised 0.15 to 0.5 s. Stretches of nine iterations with one shift took 20.0 s, and those of three 7.3 s. So a shift, with the unevenness that caused it, costs about 1 s, or 8% in all.
   The slowest of 400 nodes is often only unlucky. We did not try a higher threshold.
 - **On an ordinary network** the simulator gives 8,000 samples a second. It was a fifth too hopeful here, which leaves about 6,700. That column has `--gigabits 10 --byte-nanos 1.5 --message-micros 30 --latency-micros 200`.
+
+## The run on format 5
+
+**The question: after this round's changes, how many rows does the user's own cluster learn from, and what do a check, the end, a kill and 300 analysts cost there?**
+The simulator was fitted to the earlier runs, so it cannot judge itself, and the witnesses' panel, the kept pieces of a scan and the pass in the executor have never met 400 nodes.
+It runs once: four minutes alone, and four beside the analysts, with a kill in the second half. The machines are as before, two nodes on each of 200 with eight cores, so that the figures compare.
