@@ -116,3 +116,17 @@ It now compares with that rival's record, and so also refuses a publication that
 And the thirty schedules of the sampling had met an unreadable piece only by luck. They still run, and five scripted ones now each lose a kept piece's copies, and must finish their job with a quiet run's bits.
 
 A second reader accepted the referee's new rule for a lost rival, which follows the manual and is looser only where the order of loss and scoring decides, and the scripted loss of a piece, which demands more than the luck that it replaces.
+
+## Three mends, tried by someone who did not write them
+
+Six nodes of one thread trained two layers of 3,000 to version 70, with a check of 60,000 rows after every 20 iterations. **All four jobs had one fingerprint and one held-out loss.**
+
+| During a check | What happened |
+|---|---|
+| Nothing | A pass took 3 to 4.6 s |
+| A worker is paused for 3 s | The pass took 6.8 s, so the driver had to ask again. No attempt was lost |
+| A worker is paused for 12 s | The next attempt made the check |
+| Three absences are announced, and each is called off after 1.5 s | One reached the job, which stayed in its first attempt |
+
+The laggard without tiles was only read, and had a flaw. A layout names the nodes of its last replica alone, so after a shift all the others counted as having no tiles, and six seconds of their speed as lasting.
+With three replicas or more, a burst early in an attempt could thus evict a node. `Layout.hasTiles` now knows of replicas.

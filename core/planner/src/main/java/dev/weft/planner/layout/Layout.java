@@ -80,7 +80,8 @@ public record Layout(
     }
 
     public boolean hasTiles(int node) {
-        return homes.stream().flatMap(home -> home.tiles.stream()).anyMatch(tile -> tile.node() == node);
+        int atHome = peerInReplica(node, replicas - 1);
+        return homes.stream().flatMap(home -> home.tiles.stream()).anyMatch(tile -> tile.node() == atHome);
     }
 
     public Layout withHomes(List<Home> others) {

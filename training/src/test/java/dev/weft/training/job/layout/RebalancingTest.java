@@ -302,23 +302,33 @@ final class RebalancingTest {
                 .doesNotContain(laggard);
     }
 
-    @Test
-    void aLaggardThatLosesAllItsTilesInAShiftIsStillLeftOutAndTakenBack() {
+    private static Model narrowModel(String geometry) {
         var options = Map.<String, Object>of(
-                "label",
-                "y",
-                "hidden",
-                Collections.nCopies(4, 1024L),
-                "batch_size",
-                4096L,
-                "geometry",
-                "block = 32, layout = pipeline");
-        var model = new Model(
+                "label", "y", "hidden", Collections.nCopies(4, 1024L), "batch_size", 4096L, "geometry", geometry);
+        return new Model(
                 "m",
                 "id",
                 Instant.EPOCH,
                 ModelDefinition.of(options, MODEL.definition().source(), Optional.empty()),
                 new Model.Inputs(MODEL.inputs().encoding(), 2, 3, 5000, 0));
+    }
+
+    @Test
+    void aShiftMakesNoBurstLastingInAnyReplica() {
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
+        Run run = new Run(layoutController.assign(narrowModel("layout = data"), -1, all, List.of(), Optional.empty()), 0);
+        assertThat(run.assignment.plan().layout().replicas()).isEqualTo(3);
+        while (run.observations.forecast().isEmpty()) {
+            run.iterate(1, 5);
+        }
+        run.observations.retiled(run.assignment);
+        assertThat(run.observations.lastingSpeeds()).isEmpty();
+    }
+
+    @Test
+    void aLaggardThatLosesAllItsTilesInAShiftIsStillLeftOutAndTakenBack() {
+        Model model = narrowModel("block = 32, layout = pipeline");
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
         AttemptLayout first = layoutController.assign(model, -1, all, List.of(), Optional.empty());
