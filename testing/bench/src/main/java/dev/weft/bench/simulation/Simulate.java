@@ -147,8 +147,21 @@ public final class Simulate implements Runnable {
     @CommandLine.Option(names = "--seed", description = "Draws the machines (default: ${DEFAULT-VALUE}).")
     long seed = 1;
 
+    @CommandLine.Option(names = "--held-out", description = "Score so many rows on the job's nodes, and do not train.")
+    int heldOut;
+
     @Override
     public void run() {
+        if (heldOut > 0) {
+            SimulatedJob.Pass pass = job().score(heldOut);
+            System.out.printf(
+                    Locale.ROOT,
+                    "%.2f s a pass; the busiest node moves %.0f MB, and the mean one %.0f%n",
+                    pass.seconds(),
+                    pass.bytesMax() / 1e6,
+                    pass.bytesMean() / 1e6);
+            return;
+        }
         SimulatedJob.Outcome outcome = simulate();
         List<IterationSplit> splits = IterationSplit.of(outcome.times());
         List<IterationSplit> steady = splits.subList(splits.size() / 4, splits.size());
@@ -178,6 +191,10 @@ public final class Simulate implements Runnable {
     }
 
     SimulatedJob.Outcome simulate() {
+        return job().run(iterations);
+    }
+
+    private SimulatedJob job() {
         Machine machine = new Machine(1e9 * gigaflops, cores, cores * Workload.TRAINING_BYTES_PER_CORE);
         Program program = precision.applyTo(workload.program(hidden(), design(), optimization()));
         return new SimulatedJob(
@@ -189,8 +206,7 @@ public final class Simulate implements Runnable {
                         new RecordedSpeeds(recorded()),
                         !fixedShares,
                         seed)
-                .slowing(slowNodes.stream().map(RecordedSpeeds::parse).toList())
-                .run(iterations);
+                .slowing(slowNodes.stream().map(RecordedSpeeds::parse).toList());
     }
 
     private Network network() {

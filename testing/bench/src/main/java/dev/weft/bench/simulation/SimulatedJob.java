@@ -13,6 +13,7 @@ import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.schedule.ForwardSchedule;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.task.Task;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -81,6 +83,9 @@ final class SimulatedJob {
             long bytes,
             long messages,
             int shifts) {}
+
+    /** @param bytesMax that a node has sent and received, without any weights that it has read from its peers */
+    record Pass(double seconds, long bytesMax, double bytesMean) {}
 
     SimulatedJob(
             Program program,
@@ -166,6 +171,25 @@ final class SimulatedJob {
                 nodes.stream().mapToLong(node -> node.profile().bytesSent()).sum(),
                 nodes.stream().mapToLong(SimulatedNode::messagesSent).sum(),
                 shifts);
+    }
+
+    /** Scores held-out rows on idle nodes, as at a job's end. Reading the weights takes no time here. */
+    Pass score(int rows) {
+        Program program = reseating.program();
+        ForwardSchedule pass = ForwardSchedule.of(
+                observations.assignment().plan().layout(), steady, program, program.steadyFrom(), rows, _ -> true);
+        List<PricedFlow> round = flowsOf(pass.schedule(), pass.layout());
+        int rounds = Math.ceilDiv(rows, pass.roundRows());
+        nodes.forEach(SimulatedNode::passInRounds);
+        for (int number = 1; number <= rounds; number++) {
+            begin(number, round);
+        }
+        time.runUntil(() -> nodes.stream().allMatch(node -> node.profile().iterations() == rounds));
+        LongSummaryStatistics bytes = nodes.stream()
+                .map(SimulatedNode::profile)
+                .mapToLong(profile -> profile.bytesSent() + profile.bytesReceived())
+                .summaryStatistics();
+        return new Pass(time.now(), bytes.getMax(), bytes.getAverage());
     }
 
     private void report(int place, Optional<RunProfile> wholeIterations) {
@@ -265,7 +289,10 @@ final class SimulatedJob {
     }
 
     private List<PricedFlow> flowsOf(Schedule schedule) {
-        Layout layout = observations.assignment().plan().layout();
+        return flowsOf(schedule, observations.assignment().plan().layout());
+    }
+
+    private List<PricedFlow> flowsOf(Schedule schedule, Layout layout) {
         Map<Integer, List<Task>> byNode = schedule.tasks().stream().collect(Collectors.groupingBy(Task::node));
         return IntStream.range(0, nodes.size())
                 .parallel()

@@ -110,6 +110,7 @@ final class SimulatedNode {
     private CriticalPath cause = CriticalPath.startingAt(0);
     private CriticalPath ended = cause;
     private final Set<Long> shiftedAt = new HashSet<>();
+    private boolean inRounds;
     private int shifts;
     private double busySeconds;
     private double flops;
@@ -169,6 +170,11 @@ final class SimulatedNode {
         slowdown = seconds -> recorded.apply(seconds).times(lasting);
     }
 
+    /** The frames to come are the rounds of a forward pass, which are not paced, and which a node takes one at a time. */
+    void passInRounds() {
+        inRounds = true;
+    }
+
     void shiftsIn(long iteration) {
         shiftedAt.add(iteration);
     }
@@ -213,7 +219,7 @@ final class SimulatedNode {
         for (Core core : cores) {
             while (core.running == null && !ready.isEmpty()) {
                 Operation operation = ready.remove();
-                if (operation.frame.iteration > unfinished.firstKey() + ReadyQueue.ITERATIONS_AHEAD) {
+                if (operation.frame.iteration > unfinished.firstKey() + (inRounds ? 0 : ReadyQueue.ITERATIONS_AHEAD)) {
                     early.add(operation);
                     continue;
                 }
@@ -233,7 +239,7 @@ final class SimulatedNode {
     /** The batch enters the pipeline over a part of an iteration, as the executor lets it. */
     private double dueAt(Operation operation) {
         PricedFlow flow = operation.frame.flow;
-        if (!flow.entersBatch.get(operation.index)) {
+        if (inRounds || !flow.entersBatch.get(operation.index)) {
             return 0;
         }
         double part = (double) flow.rows[operation.index].from()

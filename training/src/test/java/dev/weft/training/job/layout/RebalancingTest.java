@@ -317,7 +317,8 @@ final class RebalancingTest {
     void aShiftMakesNoBurstLastingInAnyReplica() {
         nodes.forEach(node -> offer(node, AMPLE_BYTES));
         List<NodeProcessId> all = clusterPlanner.workers().subList(0, 3);
-        Run run = new Run(layoutController.assign(narrowModel("layout = data"), -1, all, List.of(), Optional.empty()), 0);
+        Run run =
+                new Run(layoutController.assign(narrowModel("layout = data"), -1, all, List.of(), Optional.empty()), 0);
         assertThat(run.assignment.plan().layout().replicas()).isEqualTo(3);
         while (run.observations.forecast().isEmpty()) {
             run.iterate(1, 5);
