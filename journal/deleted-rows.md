@@ -115,5 +115,5 @@ On four nodes with no retention, none of these lost a row or gave a wrong answer
 What remains:
 
 - A layer of 228 bytes took all 190,002 rows of its table with it when it was written off. It shares the nodes of the table's *new* manifests only: a restore places each manifest by itself, and a node that is down sends a layer elsewhere.
-- For a lost manifest, `system.lost_files` counts the deleted rows below it too.
+- For a lost manifest, `system.lost_files` counted the deleted rows below it too. That is [mended](bugs/lost-manifest-counted-deleted-rows.md).
 - `try` counts as not deterministic, so a condition within it conflicts with any change of the table.

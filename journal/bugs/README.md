@@ -334,6 +334,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Writes were confirmed on nodes that had started without their disks, and were lost when the disks returned](writes-on-nodes-without-their-disks-were-lost.md) | B22 | fixed |
 | LOSS | [A write could lie only on nodes without their disks, if every other node had once replaced a disk too](writes-passed-over-the-one-node-with-its-disk.md) |  | fixed |
 | LOSS | [A write could lie only on nodes without their disks, if one of those disks had held nothing](writes-relied-on-a-node-whose-mislaid-disk-held-nothing.md) |  | fixed |
+| WRONG | [`system.lost_files` counted a lost manifest's deleted rows, and some rows twice](lost-manifest-counted-deleted-rows.md) |  | fixed |
 | WRONG | [A restored table answered a moment that a step back of the clock had left in doubt](restore-forgot-a-step-back-of-the-clock.md) |  | fixed |
 | WRONG | [After a restore past a lost version, the history was silently shorter](restore-past-a-lost-version-shortened-the-history.md) | H13 | fixed |
 | WRONG | [A restored table with a long history answered a moment that a step back of the clock had left in doubt](restored-pages-escaped-a-step-back-of-the-clock.md) |  | fixed |

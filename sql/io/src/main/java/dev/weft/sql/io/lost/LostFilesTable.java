@@ -9,11 +9,10 @@ import dev.weft.sql.tables.catalog.Belongings;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.catalog.manifest.LostRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
-import dev.weft.sql.tables.catalog.manifest.Subtree;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
-import dev.weft.store.UnreadableFileException;
 import dev.weft.store.backup.Fan;
 import dev.weft.store.backup.FileSet;
 import dev.weft.training.model.Model;
@@ -77,32 +76,8 @@ record LostFilesTable(Snapshot snapshot, Store store, Fan fan) {
     }
 
     private Map<FileRef, Long> rowCounts(Entry record, FileSet lost) {
-        Map<FileRef, Long> counts = new HashMap<>();
-        if (Tables.isRelationKey(record.key()) && record.as(Relation.class) instanceof Relation.Table table) {
-            try {
-                for (Subtree root : table.current().roots()) {
-                    // Without it, no row is known to live.
-                    if (root.isDeletions() && lost.contains(root.ref())) {
-                        counts.put(root.ref(), table.current().rows());
-                    }
-                }
-                // The filter passes no file, so one step walks the whole tree.
-                new ManifestTree(store, 0).files(table.current().roots()).next(entry -> {
-                    entry.deleted()
-                            .packs()
-                            .distinct()
-                            .filter(lost::contains)
-                            .forEach(pack -> counts.merge(pack, entry.tree().rows(), Long::sum));
-                    if (lost.contains(entry.ref())) {
-                        counts.put(entry.ref(), entry.tree().rows());
-                        return false;
-                    }
-                    return entry.ref().manifest();
-                });
-            } catch (UnreadableFileException _) {
-                // The counts that lie beyond a manifest which is out of reach stay unknown.
-            }
-        }
-        return counts;
+        return Tables.isRelationKey(record.key()) && record.as(Relation.class) instanceof Relation.Table table
+                ? LostRows.of(new ManifestTree(store, 0), table.current().roots(), lost::contains)
+                : Map.of();
     }
 }

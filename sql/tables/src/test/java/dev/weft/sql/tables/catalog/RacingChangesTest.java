@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.DeletedRows;
@@ -11,6 +12,7 @@ import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.FileChanges.FileRows;
 import dev.weft.sql.tables.catalog.manifest.LiveRows;
+import dev.weft.sql.tables.catalog.manifest.LostRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.RowMoves;
@@ -31,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -153,6 +156,10 @@ final class RacingChangesTest {
                 .of(files.getFirst())
                 .packs()
                 .collect(Collectors.toSet());
+        assertThat(lostRows(Sets.union(pack, Set.of(files.getFirst())))).containsExactly(180_000L);
+        assertThat(lostRows(pack)).containsExactly(180_000L);
+        assertThat(lostRows(table().current().roots().stream().map(Subtree::ref).collect(Collectors.toSet())))
+                .containsExactly(579_998L);
         assertThat(committer.writeOff(NAME, table(), pack)).isEqualTo(180_000);
         assertThat(committer.writeOff(NAME, table(), Set.of(files.get(1)))).isEqualTo(199_999);
         assertThat(liveRows(table().current().roots())).hasSize(199_999);
@@ -162,6 +169,26 @@ final class RacingChangesTest {
                         Set.of(table().current().roots().getLast().ref())))
                 .isEqualTo(199_999);
         assertThat(table().current().roots()).isEmpty();
+    }
+
+    @Test
+    void lostManifestsCountTheRowsThatAWriteOffTakes() {
+        List.of(10, 20, 40, 80).forEach(rows -> insert(2, rows));
+        List<Subtree> trees = table().current().roots();
+        List<FileRef> roots = trees.stream().map(Subtree::ref).toList();
+        for (Subtree tree : trees.subList(0, 2)) {
+            delete(List.of(files(List.of(tree)).getFirst().ref()), RoaringBitmap.bitmapOf(1, 2, 3));
+        }
+
+        assertThat(lostRows(Set.of(roots.get(0)))).containsExactly(17L);
+        assertThat(lostRows(Set.of(roots.get(2), roots.get(3)))).containsExactlyInAnyOrder(80L, 160L);
+        Set<FileRef> several = Set.of(roots.get(0), roots.get(2));
+        assertThat(lostRows(several)).containsExactly(97L);
+        assertThat(committer.writeOff(NAME, table(), several)).isEqualTo(97);
+    }
+
+    private Collection<Long> lostRows(Set<FileRef> lost) {
+        return LostRows.of(manifests, table().current().roots(), lost::contains).values();
     }
 
     @Test
