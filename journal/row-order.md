@@ -69,7 +69,7 @@ So they did after widening, through lookups, and, for ten of the columns, when A
 | Files reached 170 MB | Waiting strands were added to a file that was full already | They are written once they would fill it, at its compression so far |
 | A sorting merge held a few bytes for every row until it ended. This was found by reading | Its moves no longer form runs, and a step of 128 MB can now have hundreds of millions of rows | The moves of finished files go to the store |
 
-A write's `ORDER BY` still draws Trino's warning that it may have no effect.
+A write's `ORDER BY` at first still drew Trino's warning that it may have no effect. Now only a clause that is really dropped draws it.
 
 ## Stray rows vary
 

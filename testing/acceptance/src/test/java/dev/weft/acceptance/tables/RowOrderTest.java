@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -90,6 +94,30 @@ final class RowOrderTest {
 
         assertThat(rowsReadFor("created", 500_000)).isLessThan(3 * GROUP_ROWS);
         assertThat(rowsReadFor("inserted", 500_000)).isLessThan(3 * GROUP_ROWS);
+    }
+
+    @Test
+    void onlyAnOrderByThatIsDroppedDrawsAWarning() throws SQLException {
+        String ordered = "SELECT n FROM (VALUES 2, 1) t(n) ORDER BY n";
+        assertThat(warningOf("CREATE TABLE warned AS " + ordered)).isNull();
+        assertThat(warningOf("INSERT INTO warned (%s)".formatted(ordered))).isNull();
+        assertThat(warningOf("INSERT INTO warned VALUES 2, 1 ORDER BY 1")).isNull();
+        assertThat(warningOf("EXPLAIN INSERT INTO warned " + ordered)).isNull();
+
+        assertThat(warningOf("SELECT * FROM (%s)".formatted(ordered))).contains("may have no effect");
+        assertThat(warningOf("INSERT INTO warned SELECT * FROM (%s) ORDER BY n DESC".formatted(ordered)))
+                .contains("may have no effect");
+    }
+
+    private static String warningOf(String text) throws SQLException {
+        try (Statement statement = sql.connection().createStatement()) {
+            if (statement.execute(text)) {
+                try (ResultSet rows = statement.getResultSet()) {
+                    while (rows.next()) {}
+                }
+            }
+            return statement.getWarnings() instanceof SQLWarning warning ? warning.getMessage() : null;
+        }
     }
 
     @Test

@@ -1,11 +1,14 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.connector.StandardWarningCode.REDUNDANT_ORDER_BY;
+
 import com.google.common.collect.MapMaker;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.tables.parquet.write.ChunkChoices;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.airlift.concurrent.MoreFutures;
+import io.trino.execution.warnings.DefaultWarningCollector;
 import io.trino.memory.QueryContext;
 import io.trino.memory.context.LocalMemoryContext;
 import io.trino.operator.OrderByOperator;
@@ -13,6 +16,7 @@ import io.trino.operator.TaskContext;
 import io.trino.operator.exchange.ScaleWriterExchanger;
 import io.trino.parquet.writer.PrimitiveColumnWriter;
 import io.trino.parquet.writer.valuewriter.ValuesWriter;
+import io.trino.spi.TrinoWarning;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.tree.CreateTableAsSelect;
 import io.trino.sql.tree.ExplainAnalyze;
@@ -34,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets written files be small, and keep the order of their rows. See journal/row-order.md. */
 public final class WriterMends {
+    /** The analyzer warns of an {@code ORDER BY} straight after marking it, and the warning does not say of which. */
+    private static final ThreadLocal<Boolean> LAST_ORDER_KEPT = ThreadLocal.withInitial(() -> false);
+
     private WriterMends() {}
 
     @Fault(
@@ -109,11 +116,24 @@ public final class WriterMends {
 
     @Fault(
             is = "`INSERT` and `CREATE TABLE AS` ignore their query's `ORDER BY`",
-            cure = "They sort",
+            cure = "They sort, and do not warn that they may not",
             test = "`RowOrderTest`")
-    @Mend("sql/analyzer/Analysis.isOrderByRedundant")
-    public static boolean keepOrderOfWrite(MethodHandle original, Analysis analysis, OrderBy order) throws Throwable {
-        return (boolean) original.invoke(analysis, order) && !ordersWrittenRows(analysis.getStatement(), order);
+    @Mend("sql/analyzer/Analysis.markRedundantOrderBy")
+    public static void keepOrderOfWrite(MethodHandle original, Analysis analysis, OrderBy order) throws Throwable {
+        boolean kept = ordersWrittenRows(analysis.getStatement(), order);
+        LAST_ORDER_KEPT.set(kept);
+        if (!kept) {
+            original.invoke(analysis, order);
+        }
+    }
+
+    @Fault.SameAs("WriterMends.keepOrderOfWrite")
+    @Mend("execution/warnings/DefaultWarningCollector.add")
+    public static void warnOfDroppedOrderOnly(
+            MethodHandle original, DefaultWarningCollector warnings, TrinoWarning warning) throws Throwable {
+        if (!warning.getWarningCode().equals(REDUNDANT_ORDER_BY.toWarningCode()) || !LAST_ORDER_KEPT.get()) {
+            original.invoke(warnings, warning);
+        }
     }
 
     @Fault(
