@@ -31,6 +31,8 @@ final class Corrections {
 
     List<Row> measure() {
         sql.execute("CREATE OR REPLACE TABLE corrected AS SELECT * FROM " + original);
+        // Otherwise the merger would join the copy's files meanwhile, and so fold the deletions in.
+        sql.execute("ALTER TABLE corrected EXECUTE optimize");
         try {
             return List.of(
                     scan(),

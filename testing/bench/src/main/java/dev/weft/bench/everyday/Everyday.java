@@ -31,6 +31,7 @@ public final class Everyday implements Callable<Integer> {
         FEW,
         CORRECT,
         COPY,
+        PANDAS,
         WIDE,
         LARGE,
         LOAD,
@@ -101,6 +102,7 @@ public final class Everyday implements Callable<Integer> {
             case FEW -> new FewRows(site).measure();
             case CORRECT -> new Corrections(site).measure();
             case COPY -> CopiedReadings.measure(site);
+            case PANDAS -> Frames.measure(site, peers);
             case WIDE -> List.of(Scoring.wide(site, peers));
             case LARGE -> List.of(Scoring.large(site, peers));
             case LOAD -> List.of(Transfers.load(site, peers));

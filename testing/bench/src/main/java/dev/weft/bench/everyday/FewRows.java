@@ -1,15 +1,9 @@
 package dev.weft.bench.everyday;
 
 import dev.weft.harness.Sql;
-import io.trino.jdbc.TrinoResultSet;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
-/** Questions whose answers lie in a few of the readings. The bytes are the scan's, without those that the gateway reads to plan it. */
+/** Questions whose answers lie in a few of the readings. */
 final class FewRows {
     private static final String TRACKING_NUMBER = "to_hex(md5(to_big_endian_64(%s)))";
 
@@ -24,13 +18,19 @@ final class FewRows {
     List<Row> measure() {
         String readings = site.readings();
         long last = sql.longValue("SELECT count(*) FROM " + readings) - 1;
+        boolean hasFilters = sql.column(
+                        "SELECT property_name FROM system.metadata.table_properties WHERE catalog_name = 'weft'")
+                .contains("bloom_filter_columns");
         sql.execute("""
-                CREATE TABLE IF NOT EXISTS tracked WITH (bloom_filter_columns = ARRAY['tracking_number']) AS
-                SELECT *, %s AS tracking_number FROM %s WHERE reading_id %% 4 = 0""".formatted(TRACKING_NUMBER.formatted("reading_id"), readings));
+                CREATE TABLE IF NOT EXISTS tracked %s AS
+                SELECT *, %s AS tracking_number FROM %s WHERE reading_id %% 4 = 0""".formatted(
+                        hasFilters ? "WITH (bloom_filter_columns = ARRAY['tracking_number'])" : "",
+                        TRACKING_NUMBER.formatted("reading_id"),
+                        readings));
         long id = last / 8 * 4;
         return List.of(
                 row(
-                        "A lookup by a Bloom filter",
+                        hasFilters ? "A lookup by a Bloom filter" : "A lookup without a Bloom filter",
                         "SELECT * FROM tracked WHERE tracking_number = " + TRACKING_NUMBER.formatted(id),
                         1,
                         id),
@@ -50,24 +50,13 @@ final class FewRows {
     /** @param first the first row's id, or -1 if any will do */
     private Row row(String work, String query, int rows, long first) {
         var answers = new Answers();
-        List<Double> megabytes = new ArrayList<>();
-        Times times = site.time(_ -> {
-            try (Statement statement = sql.connection().createStatement();
-                    ResultSet result = statement.executeQuery(query)) {
-                List<Long> ids = new ArrayList<>();
-                while (result.next()) {
-                    ids.add(result.getLong(1));
-                }
-                answers.compare("rows", ids.size(), rows);
-                if (first >= 0) {
-                    answers.compare("the first row", ids.getFirst(), first);
-                }
-                megabytes.add(result.unwrap(TrinoResultSet.class).getStats().getPhysicalInputBytes() / 1e6);
-            } catch (SQLException e) {
-                throw new IllegalStateException(e);
+        Site.Reads reads = site.timeReads(_ -> {
+            List<List<Object>> given = sql.rows(query);
+            answers.compare("rows", given.size(), rows);
+            if (first >= 0) {
+                answers.compare("the first row", given.getFirst().getFirst(), first);
             }
         });
-        return Row.alone(
-                work, String.format(Locale.ROOT, "%s, %.1f MB read", times, Times.quantile(megabytes, 0.5)), answers);
+        return Row.alone(work, reads.times() + ", " + Times.spread(reads.megabytes(), "MB read"), answers);
     }
 }

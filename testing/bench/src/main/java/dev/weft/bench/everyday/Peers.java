@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,14 @@ record Peers(int cores, int rounds) {
     /** Its answers are each row's probability of the second class. */
     Optional<Report> onnxRuntime(Path model, List<String> columns, List<List<Object>> rows) {
         return call("onnxruntime", "run_onnx", Map.of("model", model.toString(), "columns", columns, "rows", rows));
+    }
+
+    /** Times Weft's own package for Python. */
+    Optional<Report> frames(Site site, String function, Map<String, Object> arguments) {
+        Map<String, Object> all = new HashMap<>(arguments);
+        all.put("server", site.server().toString());
+        all.put("schema", site.schema());
+        return call("weft, pandas", function, all);
     }
 
     private Optional<Report> call(String module, String function, Map<String, Object> arguments) {

@@ -8,6 +8,7 @@ import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,7 +89,7 @@ final class Site implements AutoCloseable {
         return sql;
     }
 
-    private String schema() {
+    String schema() {
         return SCHEMA + "_" + scale.replace('.', '_');
     }
 
@@ -126,6 +127,21 @@ final class Site implements AutoCloseable {
         return Command.run(words, Map.of()).orThrow();
     }
 
+    /** @param megabytes all that the nodes read in each round, the gateway's planning included */
+    record Reads(Times times, List<Double> megabytes) {}
+
+    /** As {@link #time}, and counts the bytes too. */
+    Reads timeReads(IntConsumer round) {
+        round.accept(0);
+        var reads = new Reads(new Times(new ArrayList<>(), new ArrayList<>()), new ArrayList<>());
+        for (int number = 1; number <= rounds; number++) {
+            long before = bytesRead();
+            timeInto(reads.times(), round, number);
+            reads.megabytes().add((bytesRead() - before) / 1e6);
+        }
+        return reads;
+    }
+
     /** Runs round 0 to warm up, and times the others. Processor time is that of the nodes. */
     Times time(IntConsumer round) {
         return timeInTurn(List.of(round)).getFirst();
@@ -138,13 +154,15 @@ final class Site implements AutoCloseable {
                 .toList();
         for (int next = 1; next <= rounds; next++) {
             int number = next;
-            Streams.forEachPair(works.stream(), times.stream(), (work, its) -> {
-                double before = processorSeconds();
-                its.seconds().add(Times.secondsOf(() -> work.accept(number)));
-                its.processorSeconds().add(processorSeconds() - before);
-            });
+            Streams.forEachPair(works.stream(), times.stream(), (work, its) -> timeInto(its, work, number));
         }
         return times;
+    }
+
+    private void timeInto(Times times, IntConsumer work, int round) {
+        double before = processorSeconds();
+        times.seconds().add(Times.secondsOf(() -> work.accept(round)));
+        times.processorSeconds().add(processorSeconds() - before);
     }
 
     /** What all the nodes have used so far. */
@@ -153,6 +171,21 @@ final class Site implements AutoCloseable {
                         .mapToLong(Duration::toMillis)
                         .sum()
                 / 1e3;
+    }
+
+    /** What all the nodes have read so far, from files and from each other. It is 0 on a system other than Linux. */
+    private long bytesRead() {
+        return nodes().map(node -> Path.of("/proc/%d/io".formatted(node.pid())))
+                .filter(Files::exists)
+                .mapToLong(counts -> {
+                    try {
+                        return Long.parseLong(
+                                Files.readAllLines(counts).getFirst().substring("rchar: ".length()));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .sum();
     }
 
     /** The size of each file in the nodes' stores, by its name, which its copies share. */
@@ -194,7 +227,7 @@ final class Site implements AutoCloseable {
         }
     }
 
-    private URI server() {
+    URI server() {
         if (running.isPresent()) {
             return running.get();
         }

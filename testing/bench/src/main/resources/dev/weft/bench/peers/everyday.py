@@ -66,9 +66,30 @@ def run_onnx(cores, model, columns, rows):
     return lambda: session.run(["probabilities"], inputs)[0][:, 1].tolist()
 
 
+def to_pandas(cores, server, schema, rows):
+    import weft
+
+    client = weft.connect(server, user="test", schema=schema)
+
+    def read():
+        # Each round has a query of its own, so none finds the answer of an earlier one.
+        frame = client.pandas(f"SELECT * FROM {rows} AND reading_id > -{time.time_ns()}")
+        return [len(frame), *(frame[name].sum().item() for name in ("reading_id", "shipment_id", "humidity_pct"))]
+
+    return read
+
+
+def from_pandas(cores, server, schema, rows, table):
+    import weft
+
+    client = weft.connect(server, user="test", schema=schema)
+    frame = client.pandas(f"SELECT * FROM {rows}")
+    return lambda: [client.write(table, frame, mode="replace")]
+
+
 def main(function, request, cores, rounds):
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])
-    prepare = {each.__name__: each for each in (run_sql, run_network, run_onnx)}[function]
+    prepare = {each.__name__: each for each in (run_sql, run_network, run_onnx, to_pandas, from_pandas)}[function]
     work = prepare(cores, **json.loads(Path(request).read_text()))
     answers = work()
     times = {"seconds": [], "processorSeconds": []}

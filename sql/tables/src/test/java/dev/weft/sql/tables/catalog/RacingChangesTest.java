@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
-import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.DeletedRows;
@@ -32,8 +31,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
