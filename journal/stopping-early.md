@@ -68,6 +68,9 @@ Views, old versions and prepared statements between writes were right too, and s
 One fault was found. The search counted bytes and rows, but not what its condition costs, which runs on one thread of the gateway before the query is admitted. With a `levenshtein_distance` of long texts, a test of `EXPLAIN` took 53 s to pass 100,000 rows.
 The search now ends once the condition has taken two seconds. That is by the clock, so a loaded gateway gives up sooner, which changes no answer.
 
+A third reader tried that limit. Three searches that it cut short gave the answers that arithmetic gives. But the clock was read only between pages, which grow to 8,192 rows, so a condition that is cheap at first and then takes 4 ms a row held `EXPLAIN` for 37 s.
+It is now read every 128 rows. The limit is still for each scan: a `UNION ALL` of four such scans took 12 s to plan.
+
 ## Measured
 
 Two nodes of 5 GB and four threads, the old code and the new, took turns on an Emerald Rapids Xeon that others kept at a load of 70 to 170. So the bytes are sound, the processor seconds rough, and the clock nearly useless.

@@ -108,6 +108,12 @@ final class StoppingEarlyTest {
 
         assertThat((String) sql.value(plan.formatted("id % 200000 = 100000"))).contains("up to its first rows");
         assertThat((String) sql.value(plan.formatted(costly))).doesNotContain("up to its first rows");
+
+        // All costly rows are in one page, with the match at its end.
+        String sines =
+                "reduce(sequence(1, 9000), id * 1e0, (s, j) -> reduce(sequence(1, 9), s, (u, i) -> sin(u + i), u -> u), s -> s)";
+        assertThat((String) sql.value(plan.formatted("IF(id < 8200, false, %s + id > 16300)".formatted(sines))))
+                .doesNotContain("up to its first rows");
     }
 
     private static void createNumbers(String table, int thousands) {

@@ -17,6 +17,7 @@ import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;
+import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.connector.MemoryContext;
@@ -57,6 +58,9 @@ public final class FirstRowSearch {
 
     /** A condition may cost anything, and here it runs on one thread, before the query is admitted. */
     private static final long CONDITION_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
+
+    /** A whole page could take minutes between two looks at the clock. */
+    private static final int ROWS_BETWEEN_LOOKS = 128;
 
     private static final long ROW_WORK = 4;
     private static final long OPENING_WORK = 128 << 10;
@@ -152,15 +156,25 @@ public final class FirstRowSearch {
         }
     }
 
-    /** Ends the search if the condition has taken too long. Waiting for disks does not count, nor the first call, which compiles it. */
+    /**
+     * Ends the search if the condition has taken too long, and then gives only the rows that it has found so far. Waiting for disks does not
+     * count, nor the first call, which compiles it.
+     */
     private int[] matches(SourcePage page) {
-        IntStream.range(0, wanted.columns().size()).forEach(page::getBlock);
-        long start = System.nanoTime();
-        int[] rows = wanted.matches().apply(page);
-        conditionNanos += compiled ? System.nanoTime() - start : 0;
-        compiled = true;
-        workLeft = conditionNanos > CONDITION_NANOS_MAX ? 0 : workLeft;
-        return rows;
+        Page tested =
+                page.getColumns(IntStream.range(0, wanted.columns().size()).toArray());
+        IntStream.Builder rows = IntStream.builder();
+        for (int first = 0; first < tested.getPositionCount() && workLeft > 0; first += ROWS_BETWEEN_LOOKS) {
+            Page some = tested.getRegion(first, Math.min(ROWS_BETWEEN_LOOKS, tested.getPositionCount() - first));
+            long start = System.nanoTime();
+            for (int row : wanted.matches().apply(SourcePage.create(some))) {
+                rows.add(first + row);
+            }
+            conditionNanos += compiled ? System.nanoTime() - start : 0;
+            compiled = true;
+            workLeft = conditionNanos > CONDITION_NANOS_MAX ? 0 : workLeft;
+        }
+        return rows.build().toArray();
     }
 
     private RoaringBitmap deletedIn(ManifestEntry file) {
