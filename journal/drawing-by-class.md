@@ -350,12 +350,68 @@ With a long tail of some 230 classes, an iteration has 304 operators where it ha
 | Two of 128 | 1.58, 1.24, 1.62 | 1.43, 1.14, 1.30 |
 | Two of 768 | 1.21, 0.85, 1.15 | 1.21, 0.89, 1.40 |
 
+## What the calibration left out
+
+We had measured neither small tables, nor models without an average, nor classes that become rare later. These ran on two nodes of a busy Emerald Rapids, with the defaults, six numbers and a category.
+The rare class's log odds are linear in one number, a product of two others and the category. It stands beside one class, two noisy ones, or two that the inputs decide ("certain").
+
+Each figure is the mean of four seeds, each with rows of its own: the mean probability on 20,000 new rows, over the class's share of the training rows. That share itself misses the true rate by about one over the root of its rows,
+which is 16 to 23% for the small tables and 6% for the large ones. The oracle is scikit-learn's `MLPClassifier` with the same layers, rows and batch size, and plain Adam. It has no bins and no average.
+
+| Rows and rate | Beside | Weft, after 100, 300 and 1,000 steps | The oracle |
+|---|---|---|---|
+| 9,500, 0.2% | One | 1.93, 1.07, 0.84 | 38, 4.82, 1.19 |
+| | Noisy | 2.14, 1.25, 0.98 | 14, 2.84, 1.14 |
+| | Certain | 1.21, 0.96, 1.16 | 13, 1.93, 1.06 |
+| 8,000, 0.5% | One | 1.09, 0.99, 0.89 | 10, 1.79, 1.04 |
+| | Noisy | 1.15, 1.08, 0.96 | 4.29, 1.37, 1.06 |
+| | Certain | 0.77, 1.11, 1.02 | 4.14, 1.10, 1.16 |
+| 2,000, 2% | One | 1.07, 0.96, 0.77 | 3.38, 1.17, 0.98 |
+| | Noisy | 1.10, 1.01, 0.88 | 1.68, 1.10, 1.00 |
+| | Certain | 1.04, 1.12, 0.87 | 1.60, 1.08, 1.09 |
+| 500, 4% | One | 1.02, 0.79, 0.53 | 2.19, 1.07, 0.88 |
+| | Noisy | 1.06, 0.88, 0.70 | 1.33, 1.07, 0.94 |
+| | Certain | 1.13, 1.00, 0.71 | 1.25, 1.17, 1.02 |
+| 100,000, 0.12% | 200 classes | 1.04, 1.07, 1.07 | 0.97, 1.14, 1.09 |
+| 100,000, 0.3%, `learning_rate = 0.001` and so no average | One | 0.99, 0.99, 0.80 | 1.22, 1.28, 1.18 |
+| | Certain | 0.71, 1.26, 0.93 | 0.87, 1.24, 1.16 |
+
+- **Small tables need no calibration.** Weft reaches the rate sooner than the oracle, and so overfits sooner too: 1,000 steps are 128 and 512 epochs of the two smallest, and the loss on new rows is then 0.40 for 0.17 at worst.
+  One epoch is 2 to 38 steps, after which Weft predicts 4 to 19 times the rate, and the oracle 10 to 144 times.
+- **Beside 200 classes** the twelve readings lay within 0.91 to 1.26, and the oracle's within 0.77 to 1.34. The 1.89 did not come again.
+- **No default is without an average.** Single readings then swing from 0.51 to 1.73, and the oracle's from 0.68 to 1.61. The 0.80 is overfitting, with a loss of 0.032 for 0.019, since a named rate has no decay.
+
+**A class that became rare later was too low,** which is [a bug](bugs/rare-class-of-a-refit-was-too-low.md). These models trained for 300 steps, and then went on with 100,000 rows in which the class has 0.3%.
+
+| Its earlier share | Beside | As it was, after 100, 300 and 1,000 steps | The oracle | With a refit that calibrates |
+|---|---|---|---|---|
+| None, so it takes a refit | Noisy | 0.24, 0.67, 0.87 | 1.11, 1.06, 1.02 | 1.11, 1.11, 0.98 |
+| | Certain | 0.37, 0.67, 0.75 | 1.10, 1.17, 0.99 | 1.12, 1.00, 1.03 |
+| 10% | One | 1.16, 0.97, 0.91 | 0.95, 0.95, 1.00 | 0.70, 1.00, 0.99 |
+| | Certain | 0.97, 0.96, 0.84 | 1.07, 1.02, 1.04 | 0.71, 1.00, 1.00 |
+| 40% | One | 1.02, 0.88, 0.81 | 0.84, 1.05, 1.01 | 0.37, 0.94, 0.91 |
+
+So a refit now calibrates a model that has a rare class, if it gains a class or had no rare one before. A refit that finds nothing new leaves the program alone, and a model that is drawn by class stays so.
+The price shows in the last three rows: while the predictions are still falling, their running mean lags, and the offset overshoots.
+
+An older model gains more, since its average spans a tenth of its life. These were refitted after 3,000 steps:
+
+| Its earlier share | Beside | As it was | Calibrated |
+|---|---|---|---|
+| None | Noisy | 0.19, 0.25, 0.57 | 1.07, 1.16, 1.08 |
+| | Certain | 0.18, 0.21, 0.41 | 1.05, 1.11, 1.06 |
+| 40% | One | 39, 5.18, 0.90 | 34, 2.14, 0.86 |
+
+The last row is that span itself: after so sudden a fall, a short job's average still holds mostly the old weights.
+
+Without a refit, a class that has become rare still gets 9 to 19% too little. The oracle's single readings scatter as far, from 0.81 to 1.26, and the losses differ by 2% at most.
+Calibrating every classifier in case that happens would cost all of them a second pass. And a job cannot change the program, since it learns the counts only from its scan.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
-- The recipe is chosen at `CREATE MODEL`. A label that grows rarer later, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
+- The recipe is chosen at `CREATE MODEL`. A label that grows rarer later and is not refitted, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
 - The switch to Adam also hits a table so large that its batches are thinned for ever, where Muon would be sound.
-- Nothing is calibrated with under 10,000 rows or no average, nor a model whose rare class came only with a refit. We measured none of those.
 - No network of `desk`'s size was tried, and no label with over 300 classes.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.

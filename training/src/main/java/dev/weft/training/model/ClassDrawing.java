@@ -19,7 +19,7 @@ import java.util.SortedMap;
  * The option {@code class_chances}.
  *
  * @param shares as they were when the model was created. A statement does not give them
- * @param calibrated whether the model was created with equal chances and a rare class
+ * @param calibrated whether the model was created with equal chances and a rare class, or a refit has found a rare one
  */
 public record ClassDrawing(
         ClassChances chances,
@@ -136,7 +136,7 @@ public record ClassDrawing(
         return Math.min(usual, Math.round(later * Math.max(DECAY_MIN, Math.max(thinned, byShare))));
     }
 
-    /** Whether a new model that is not drawn by class is calibrated. */
+    /** Whether some class is so rare that the average would predict it too low, unless the recipe was chosen for it. */
     static boolean needsCalibration(ModelOptions options, Encoding encoding, PredictionTarget.Classes classes) {
         DoubleSummaryStatistics rows = rowsInABatch(options, classes);
         return encoding.rows() >= ROWS_MIN

@@ -85,10 +85,26 @@ public record ModelDefinition(
         boolean suited = options.drawing().isEmpty() && ClassDrawing.suits(encoding);
         ModelDefinition drawn = suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this;
         if (!drawn.options.drawsByClass() && ClassDrawing.needsCalibration(options, encoding, classes)) {
-            return reshaped(Map.of(ClassDrawing.NAME, "equal")).startingAtSharesOf(classes, true);
+            return calibratedTo(classes);
         }
         return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
                 .startingAtSharesOf(encoding);
+    }
+
+    /** This definition after a refit, which is calibrated if a rare class has come. Its recipe was chosen without that class. */
+    public ModelDefinition calibratedForNewRarity(Encoding old, Encoding now) {
+        return options.network().isPresent()
+                        && old.target().orElse(null) instanceof PredictionTarget.Classes were
+                        && now.target().orElse(null) instanceof PredictionTarget.Classes classes
+                        && ClassDrawing.needsCalibration(options, now, classes)
+                        && (classes.width() > were.width() || !ClassDrawing.needsCalibration(options, old, were))
+                ? calibratedTo(classes)
+                : this;
+    }
+
+    private ModelDefinition calibratedTo(PredictionTarget.Classes classes) {
+        return (options.drawing().isPresent() ? this : reshaped(Map.of(ClassDrawing.NAME, "equal")))
+                .startingAtSharesOf(classes, true);
     }
 
     /** The shares are kept by position, so they must be taken anew whenever the classes are fitted or moved. */
@@ -98,7 +114,7 @@ public record ModelDefinition(
                 || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
             return this;
         }
-        return startingAtSharesOf(classes, options.drawing().get().calibrated());
+        return startingAtSharesOf(classes, options.isCalibrated());
     }
 
     private ModelDefinition startingAtSharesOf(PredictionTarget.Classes classes, boolean calibrated) {
@@ -172,6 +188,7 @@ public record ModelDefinition(
     /** Whether the two differ only in options that leave the shape and the meaning of the state as they are. */
     boolean canBeAlteredTo(ModelDefinition other) {
         return options.fixedValues().equals(other.options.fixedValues())
+                && options.isCalibrated() == other.options.isCalibrated()
                 && source.equals(other.source)
                 && transform.equals(other.transform)
                 && (options.network().isPresent() || program.equals(other.program));

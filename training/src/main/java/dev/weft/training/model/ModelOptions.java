@@ -287,9 +287,7 @@ public record ModelOptions(
         }
         values.putAll(changes);
         return from(values, network.isEmpty())
-                .startingAt(
-                        drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN),
-                        drawing.filter(ClassDrawing::calibrated).isPresent());
+                .startingAt(drawing.map(ClassDrawing::shares).orElse(ClassShares.UNKNOWN), isCalibrated());
     }
 
     ModelOptions startingAt(ClassShares shares, boolean calibrated) {
@@ -319,6 +317,10 @@ public record ModelOptions(
 
     public ClassChances classChances() {
         return drawing.map(ClassDrawing::chances).orElse(ClassChances.EQUAL);
+    }
+
+    boolean isCalibrated() {
+        return drawing.filter(ClassDrawing::calibrated).isPresent();
     }
 
     boolean drawsByClass() {

@@ -70,8 +70,8 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
         Optional<Slot> earlierName = earlierName(slot);
         if (earlierName.isEmpty()) {
             // A new series is read by zeros, which get a gradient only if its filters are not zeros too.
-            if (holdsValuesOf(
-                    slot, SeriesLayers.filters(SeriesLayers.seriesOf(slot).orElseThrow()))) {
+            OptionalInt series = SeriesLayers.seriesOf(slot);
+            if (series.isPresent() && holdsValuesOf(slot, SeriesLayers.filters(series.getAsInt()))) {
                 draw(
                         rect,
                         _ -> true,
@@ -142,8 +142,11 @@ record RefittedNetwork(Model before, Model after, long version, Carryover carryo
         return List.of(new Term(row, 1));
     }
 
-    /** What a matrix was called in the old state. It is empty for those of a new series. */
+    /** What a matrix was called in the old state. It is empty for those of a new series, or of a new calibration. */
     private Optional<Slot> earlierName(Slot slot) {
+        if (Calibration.isItsState(slot.family()) && !shapesOf(before).containsKey(slot)) {
+            return Optional.empty();
+        }
         OptionalInt series = SeriesLayers.seriesOf(slot);
         if (series.isEmpty() || carryover.series().isEmpty()) {
             return Optional.of(slot);

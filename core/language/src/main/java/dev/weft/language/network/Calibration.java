@@ -9,8 +9,13 @@ package dev.weft.language.network;
 public final class Calibration {
     private static final String SEEN = StandardNetwork.BIASES + Minimization.AVERAGE + "_seen";
     private static final String EXPECTED = StandardNetwork.BIASES + Minimization.AVERAGE + "_expected";
+    private static final String OFFSET = StandardNetwork.BIASES + Minimization.OFFSET;
 
     private Calibration() {}
+
+    public static boolean isItsState(String family) {
+        return isRunningMean(family) || family.equals(OFFSET);
+    }
 
     public static boolean isRunningMean(String family) {
         return family.equals(SEEN) || family.equals(EXPECTED);
@@ -43,7 +48,7 @@ public final class Calibration {
                     minimum(1, 8 / class_rows[i]) * minimum(2, maximum(-2, ln(%1$s[i][$L] / %2$s[i][$L]))))""".formatted(
                         SEEN,
                         EXPECTED,
-                        StandardNetwork.BIASES + Minimization.OFFSET,
+                        OFFSET,
                         shares.text("i"),
                         logits,
                         counted,

@@ -167,6 +167,27 @@ final class DrawingByClassTest {
         assertThat(sql.doubleValue(predicted.formatted(4, more)) / airs).isCloseTo(1, within(0.25));
     }
 
+    /** The model has no rare class at first. A restore takes it back to a state without a calibration. */
+    @Test
+    void aRareClassThatARefitBringsIsPredictedAtItsRate() {
+        String rows =
+                "SELECT %s, IF(%s, 'fraud', IF(sin(n) + sin(7.7e0 * n) > 0, 'air', 'boat')) AS kind FROM TABLE(sequence(0, 29999)) t(n)";
+        String withFrauds = rows.formatted(NOISE, "n % 300 = 0");
+        sql.run("CREATE OR REPLACE MODEL thinned WITH (label = 'kind') AS " + rows.formatted(NOISE, "false"));
+        fingerprintAt(100);
+        assertThat(Models.row(sql, "ALTER MODEL thinned REFIT AS " + withFrauds))
+                .containsEntry("published", true);
+        fingerprintAt(200);
+        assertThat(sql.doubleValue(
+                        "SELECT avg(probabilities[3]) * 300 FROM TABLE(predict('thinned', TABLE(%s WHERE n < 2000), 200))"
+                                .formatted(withFrauds)))
+                .as("predicted over actual")
+                .isCloseTo(1, within(0.25));
+
+        sql.run("ALTER MODEL thinned RESTORE VERSION 100");
+        assertThat(Models.row(sql, "TRAIN MODEL thinned FOR 1 ITERATION")).containsEntry("iterations", 1L);
+    }
+
     @Test
     void rareRowsThatCameTwiceAreNotThinnedForAgainAfterEqualChances() {
         create("");

@@ -137,7 +137,11 @@ record ChangingStatements(
                     : fitted.encoding()
                             .holdingOut(seen.options().holdout().map(split -> split.firstOf(fitted.encoding())));
             options.putAll(encoding.optionsForColumns());
-            Model written = redefined.apply(seen);
+            UnaryOperator<Model> calibrated = model -> {
+                Model changed = redefined.apply(model);
+                return changed.withDefinition(changed.definition().calibratedForNewRarity(old, encoding));
+            };
+            Model written = calibrated.apply(seen);
             Model next = written.fittedAs(
                     encoding,
                     Model.Inputs.write(encoding, fitted.scanCoreSeconds(), written.options(), store, change.lease()));
@@ -164,7 +168,7 @@ record ChangingStatements(
                     seen,
                     change.refit(
                             merged,
-                            model -> redefined.apply(model).fittedAs(encoding, inputs),
+                            model -> calibrated.apply(model).fittedAs(encoding, inputs),
                             source,
                             validator,
                             judged -> readsOtherwise
