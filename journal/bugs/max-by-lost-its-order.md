@@ -13,3 +13,6 @@
 **Fix.** `AggregateMends.keepOrderForTies` keeps the clause, in every query.
 
 **Cost.** Such a call sorts its rows, and is not computed in parts. One without the clause is as fast as before.
+
+**A second reading** compared 56 calls with a plain sort: in groups, rollups, subqueries, unions, outer joins and windows, with filters and beside distinct counts. Those that ask for n values differed, since Trino's heap keeps and lists tied rows in no order.
+`TiedKeys` numbers its records, at eight bytes each, and `answers/groups.sql` tests that. Ranking the rows in the plan would have needed one more sort, and a sorted array in place of the heap would have slowed calls without the clause.

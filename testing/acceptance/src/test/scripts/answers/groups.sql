@@ -122,3 +122,9 @@ SELECT count_if(total <> 4 * g) AS wrong FROM (
     FROM many GROUP BY 1);
 > wrong
 > 0
+
+-- Among the rows that tie for the key, the ORDER BY says which are kept, and in what order.
+SELECT array_join(max_by(n, n % 3, 5 ORDER BY n), ' ') AS greatest, array_join(min_by(CAST(n AS varchar), n / 20, 12 ORDER BY n DESC), ' ') AS least
+FROM UNNEST(sequence(11, 60)) t(n);
+> greatest | least
+> 11 14 17 20 23 | 19 18 17 16 15 14 13 12 11 39 38 37

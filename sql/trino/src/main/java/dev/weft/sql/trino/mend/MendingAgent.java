@@ -81,6 +81,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "StageMends",
             "SyntaxMends",
             "TextMends",
+            "TiedKeys",
             "TransactionMends",
             "ValuesMends",
             "VarianceMends",
