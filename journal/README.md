@@ -82,6 +82,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The short path](short-path.md) | What a lookup costs without a query |
 | [Tasks without HTTP](tasks-without-http.md) | Why queries run over our own links |
 | [Admission](admission.md) | One controller ahead of the engine, against overload and hostile clients |
+| [The as-of join](as-of-join.md) | Why `NEAREST` ranks its candidates once and searches them, and sorts no left row |
 | [Mending Trino](mending-trino.md) | Why its wrong answers are cured method by method, and what a comparison with DuckDB found |
 | [Trino's later fixes](upstream-fixes.md) | Why Weft stays on 483, and which later cures of wrong answers it has taken or left |
 | [One result](one-result.md) | How the uses of a `WITH` query or a view come to agree |

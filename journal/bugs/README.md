@@ -132,6 +132,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A time that was cast to a short text was stored whole and read cut](time-was-stored-beyond-its-text-type.md) | M1 | fixed |
 | LOSS | [`USE` of a name with other letters than ASCII's entered another schema](use-entered-another-schema.md) |  | fixed |
 | LOSS | [One wrong clock ended dropped tables and earlier versions](wrong-clock-ends-history.md) | Q2, M3, L3 | fixed |
+| WRONG | [A join by an inequality lost pairs beside NaN](inequality-join-lost-pairs-beside-nan.md) |  | fixed |
 | WRONG | [Outer rows with the same key shared a correlated subquery's `random()`](correlated-subquery-shares-its-draws.md) |  | fixed |
 | WRONG | [Conditions on arrays and rows that hold a NULL or a NaN passed the wrong rows](arrays-with-nulls-were-taken-to-be-in-order.md) |  | fixed |
 | WRONG | [A write to an attached catalog could begin its commit after SETTLE WRITES had succeeded](attached-commit-began-after-the-settling.md) |  | fixed |
@@ -278,6 +279,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`CREATE TABLE IF NOT EXISTS ... AS` fails if another statement makes the table while it runs](overtaken-create-if-not-exists-as-fails.md) |  | **open** |
 | PROMISE | [A prepared view was stored with its question mark](prepared-view-kept-its-question-mark.md) |  | fixed |
 | PROMISE | [With all workers down, a query failed without saying that it can be retried](query-without-workers-gave-no-advice.md) |  | fixed |
+| PROMISE | [A NEAREST join took time in the square of a key's history](nearest-join-was-quadratic.md) | A206 | fixed |
 | PROMISE | [A window's range failed if it reached beyond its key's type](range-frame-beyond-its-type-fails.md) |  | fixed |
 | PROMISE | [reduce_agg failed beside a distinct aggregate](reduce-agg-failed-beside-a-distinct-aggregate.md) |  | fixed |
 | PROMISE | [A second use made a valid subquery unsupported](second-use-made-a-subquery-unsupported.md) | O5 | fixed |

@@ -142,3 +142,30 @@ SELECT count(*) AS n, count(b.k) AS partners FROM wide a LEFT JOIN narrow b ON a
 RESET SESSION spill_enabled;
 RESET SESSION join_reordering_strategy;
 RESET SESSION join_distribution_type;
+
+-- NaN is in no order with any number, and hides none from a join that searches its right side.
+CREATE TABLE bounds AS SELECT 1 AS k, x, CAST(x AS real) AS short FROM UNNEST(ARRAY[-infinity(), 0, 1, nan(), NULL]) t(x);
+> changed: 5
+CREATE TABLE measured AS SELECT 1 AS k, x, CAST(x AS real) AS short
+FROM UNNEST(ARRAY[-infinity(), 0, 2, infinity(), NULL] || repeat(nan(), 20)) t(x);
+> changed: 25
+SET SESSION join_reordering_strategy = 'NONE';
+SET SESSION join_distribution_type = 'BROADCAST';
+SELECT count(m.k) AS n FROM bounds b LEFT JOIN measured m ON b.k = m.k AND b.x < m.x;
+> n
+> 7
+SELECT count(m.k) AS n FROM bounds b LEFT JOIN measured m ON b.k = m.k AND b.short <= m.short;
+> n
+> 9
+SELECT count(m.k) AS n FROM bounds b LEFT JOIN measured m ON b.k = m.k AND m.x BETWEEN b.x AND b.x + 2;
+> n
+> 4
+SELECT count(m.k) AS n FROM bounds b LEFT JOIN measured m ON b.k = m.k AND CAST(b.x AS number) < CAST(m.x AS number);
+> n
+> 7
+SELECT count(m.k) AS n FROM bounds b
+LEFT JOIN measured m ON b.k = m.k AND ARRAY[coalesce(b.x, nan())] < ARRAY[coalesce(m.x, nan())];
+> n
+> 7
+RESET SESSION join_reordering_strategy;
+RESET SESSION join_distribution_type;

@@ -58,6 +58,7 @@ import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.internal.InternalSessions;
 import dev.weft.sql.trino.mend.FrameBounds;
+import dev.weft.sql.trino.mend.RangeSearch;
 import dev.weft.sql.trino.nodes.LiveNodes;
 import dev.weft.sql.trino.nodes.NodeWarmup;
 import dev.weft.sql.trino.nodes.SmallStatements;
@@ -201,6 +202,7 @@ final class TrinoModules {
                     .addBinding()
                     .toInstance(InternalFunctionBundle.builder()
                             .scalar(FrameBounds.class)
+                            .scalar(RangeSearch.class)
                             .build());
             binder.bind(QuotaTaskExecutor.class).in(Singleton.class);
             binder.bind(TaskExecutor.class).to(QuotaTaskExecutor.class);

@@ -32,6 +32,7 @@ public final class Everyday implements Callable<Integer> {
         CORRECT,
         COPY,
         PANDAS,
+        ASOF,
         WIDE,
         LARGE,
         LOAD,
@@ -103,6 +104,7 @@ public final class Everyday implements Callable<Integer> {
             case CORRECT -> new Corrections(site).measure();
             case COPY -> CopiedReadings.measure(site);
             case PANDAS -> Frames.measure(site, peers);
+            case ASOF -> AsOfJoins.measure(site, peers);
             case WIDE -> List.of(Scoring.wide(site, peers));
             case LARGE -> List.of(Scoring.large(site, peers));
             case LOAD -> List.of(Transfers.load(site, peers));

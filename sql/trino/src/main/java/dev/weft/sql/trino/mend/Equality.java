@@ -19,11 +19,11 @@ public final class Equality {
     private Equality() {}
 
     /** Whether {@code =} can be NULL between two values that are not, because a part of one is. */
-    static boolean canBeUnknown(Type type) {
+    public static boolean canBeUnknown(Type type) {
         return type instanceof RowType || type instanceof ArrayType || type instanceof MapType;
     }
 
-    static boolean hasNaN(Type type) {
+    public static boolean hasNaN(Type type) {
         return type.equals(DOUBLE) || type.equals(REAL) || type instanceof NumberType;
     }
 

@@ -75,6 +75,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "ParquetMends",
             "PlanMends",
             "ProtocolMends",
+            "RangeSearch",
             "RewriteMends",
             "ScalarCallMends",
             "SharingMends",

@@ -162,7 +162,7 @@ record BreakTies() implements PlanOptimizer {
                         .allMatch(column -> column.type().isOrderable());
     }
 
-    private static PlanNode belowProjections(PlanNode node) {
+    static PlanNode belowProjections(PlanNode node) {
         return node instanceof ProjectNode project ? belowProjections(project.getSource()) : node;
     }
 

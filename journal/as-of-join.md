@@ -1,0 +1,46 @@
+# The as-of join
+
+Trino plans `NEAREST` as a join with all candidates and a ranking of the pairs. Joining 2.5 million shipments to their lanes' weekly tariffs made 116 million pairs, and a key with a long history [was quadratic](bugs/nearest-join-was-quadratic.md).
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A union of both sides, and `last_value ... IGNORE NULLS` over it | Written by hand, it took 2.0 s in place of 8.5, which is still five times DuckDB's time. It sorts the left side, which is the large one. A window holds a whole partition in memory and in one thread, so a busy key, or no key, would be worse than before |
+| A sorted array of candidates for each key | Not built. A join copies the right side's values for each match, so it stays quadratic |
+| Each candidate's interval, in a plain join | Not built. Trino searches a key's rows by one column, and an interval has two, so half of them would still be tested |
+| Those intervals, with a search by their rank | Chosen |
+
+A window numbers the candidates of each key in the ranking's own order, and gives each the moment of the one before it. A candidate is the nearest just if it is within the row's limits and that one is not.
+Of tied candidates only the first can be, so a model's source takes the rows that `BreakTies` chose before. Both conditions are monotonic in the rank, which `$in_range` tells the join. The plan is right without that hint, and only slow.
+
+The left rows stream, so their number and their keys cost no memory. The window and a partitioned join spill, but the candidates of one key must fit on a node.
+
+## Measured
+
+One node on four cores of an Emerald Rapids Xeon, with a load of about 60 on its 32, so processor time says more than the clock. The shipments of one quarter, of 10 million, meet 335,225 tariffs. The three took turns after a round to warm up, and gave the same answers.
+
+| | Seconds | Processor seconds | Peak memory |
+|---|---|---|--:|
+| All pairs, on a build from earlier in this release's work | 12.2, 12.9, 9.6 | 15.9, 15.5, 15.1 | 287 MB |
+| The search | 1.70, 1.51, 1.37 | 1.41, 1.32, 1.22 | 28 MB |
+| DuckDB 1.5.1, from Parquet | 0.68, 0.55, 0.67 | 1.17, 1.18, 1.22 | |
+
+Weft's processor time is that of the query's tasks, and DuckDB's that of its process. The first, cold search took 5.5 s. Joining all 10 million shipments to the one before on their lane took 25 processor seconds and 362 MB, and 24 under a limit of 250 MB.
+`weft bench everyday asof` times such a join with even keys and with a busy one.
+
+## Few left rows
+
+Sorting all candidates is a waste where few rows ask. Against 10 million candidates of 6,325 keys, the search took 14 processor seconds for 1,000 rows. All pairs took 0.1 for the 1,000 earliest rows, whose times filter the scan, 17 for 1,000 late ones, and 59 for 5,000.
+Our first rule kept Trino's plan only for a hundredth as many rows as keys, and so lost that first case by 20 times on the clock. The rule is now 16 times the root of the keys, or 1,270 rows there. It goes by estimates: a left side that is wrongly taken for small is as slow as before, and a few thousand early rows are slower than before.
+
+## What keeps Trino's plan
+
+- A condition on both sides that is neither an equality nor a bound on the matched value, such as `r.carrier <> l.carrier`. A tolerance, such as `r.t > l.t - INTERVAL '1' HOUR`, is a bound.
+- Keys that are floating, arrays or rows, and moments that are arrays or rows.
+- A candidate's `TIMESTAMP` against a time with a zone, in a session whose zone changes its clocks. That cast does not keep the order.
+
+## What went wrong
+
+- An inner join without keys becomes nested loops, so it gets a key that is the same in all rows. The first was made from the left row's unique id, on which Trino refuses any condition.
+- The seeded test differed from its oracle once in twelve seeds, and the oracle was wrong: [Trino's search goes astray at NaN](bugs/inequality-join-lost-pairs-beside-nan.md).
