@@ -166,10 +166,17 @@ public final class Night implements Callable<Integer> {
                 Future<List<String>> faults = tasks.submit(() -> disturb(cluster, end));
                 Future<?> analysts = tasks.submit(() -> load.run(rate, 60 * minutes));
                 Future<?> comparisons = tasks.submit(() -> follow(quiet, end));
-                for (Instant next = Instant.now(); next.isBefore(end); next = next.plus(READING_INTERVAL)) {
-                    sleepUntil(next);
-                    readResources(cluster);
-                    appendAndReadTables(cluster, freight, load);
+                try {
+                    for (Instant next = Instant.now(); next.isBefore(end); next = next.plus(READING_INTERVAL)) {
+                        sleepUntil(next);
+                        readResources(cluster);
+                        appendAndReadTables(cluster, freight, load);
+                    }
+                } catch (RuntimeException e) {
+                    // It would otherwise show only when the other tasks have ended, hours later.
+                    print("the readings have stopped: %s", e);
+                    tasks.shutdownNow();
+                    throw e;
                 }
                 judgeGrowth(cluster);
                 figures.put("faults", String.join("; ", faults.get()));

@@ -79,9 +79,12 @@ final class VersionFiles {
         }
     }
 
+    /** The record of a merge is a list, and a layer of deleted rows has lines too. */
     private static boolean isPage(Manifest manifest) {
         return Json.isPacked(manifest.payload())
-                && Json.unpack(manifest.payload(), Map.class).containsKey("lines");
+                && Json.unpack(manifest.payload(), Object.class) instanceof Map<?, ?> content
+                && content.containsKey("definitions")
+                && content.containsKey("lines");
     }
 
     /** A copy that is not whole yet, or has just gone, is left to another holder or to the next look. */

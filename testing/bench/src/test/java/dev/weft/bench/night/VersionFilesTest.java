@@ -25,7 +25,7 @@ final class VersionFilesTest {
     void explainOnlyWhatSomeVersionConsistsOf() throws IOException {
         FileRef current = file(5000, false);
         FileRef version = manifest(new byte[0], current, manifest(new byte[0], file(100, false)));
-        manifest(Json.pack(Map.of("lines", List.of())), version);
+        manifest(Json.pack(Map.of("definitions", List.of(), "lines", List.of())), version);
         manifest(new byte[0], file(600_000, false));
 
         var files = new VersionFiles();
@@ -33,6 +33,17 @@ final class VersionFilesTest {
         files.add(current);
 
         assertThat(files.kilobytes()).isEqualTo(5 * VersionFiles.BLOCK_BYTES / 1000);
+    }
+
+    @Test
+    void neitherTheRecordOfAMergeNorALayerOfDeletedRowsIsTakenForAPage() throws IOException {
+        manifest(Json.pack(List.of(Map.of("inputs", List.of()))), file(5000, false));
+        manifest(Json.pack(Map.of("lines", List.of())), file(5000, false));
+
+        var files = new VersionFiles();
+        files.lookAt(node);
+
+        assertThat(files.kilobytes()).isZero();
     }
 
     @Test
