@@ -16,7 +16,7 @@ final class RunThreads {
 
     private final MemoryPool pool;
     private final BiConsumer<Integer, Throwable> onFailure;
-    private final List<Thread> started = new ArrayList<>();
+    private final List<Thread> running = new ArrayList<>();
     private boolean stopped;
 
     RunThreads(MemoryPool pool, BiConsumer<Integer, Throwable> onFailure) {
@@ -32,8 +32,7 @@ final class RunThreads {
         if (stopped || !pool.enter()) {
             return false;
         }
-        started.removeIf(thread -> !thread.isAlive());
-        started.add(Thread.ofPlatform().daemon().name("train-" + name).start(() -> {
+        running.add(Thread.ofPlatform().daemon().name("train-" + name).start(() -> {
             try {
                 duty.perform();
             } catch (IOException e) {
@@ -41,10 +40,16 @@ final class RunThreads {
             } catch (InterruptedException | RuntimeException | Error e) {
                 fail(-1, e);
             } finally {
+                forgetThisThread();
                 pool.leave();
             }
         }));
         return true;
+    }
+
+    /** A thread that has ended still refers to its duty, and so to all that the duty has read. */
+    private synchronized void forgetThisThread() {
+        running.remove(Thread.currentThread());
     }
 
     void fail(int peer, Throwable cause) {
@@ -62,7 +67,7 @@ final class RunThreads {
             return false;
         }
         stopped = true;
-        started.stream().filter(thread -> thread != Thread.currentThread()).forEach(Thread::interrupt);
+        running.stream().filter(thread -> thread != Thread.currentThread()).forEach(Thread::interrupt);
         pool.leave();
         return true;
     }
