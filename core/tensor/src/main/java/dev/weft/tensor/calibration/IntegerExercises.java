@@ -20,6 +20,7 @@ import dev.weft.tensor.product.Products;
 import dev.weft.tensor.product.RoundedRows;
 import dev.weft.tensor.raw.Raw;
 import dev.weft.tensor.wire.MatrixCodec;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +41,7 @@ final class IntegerExercises {
                 () -> Products.packRight(square, false, false, Quantization.FULL, buffer),
                 () -> Products.packLeft(square, true, false, Quantization.SIGNED, buffer),
                 () -> Products.packRight(rows, true, false, Quantization.FULL, buffer),
-                product(8, 64, 128),
+                product(Arena.ofAuto(), 8, 64, 128),
                 streamedWeights(),
                 partialSums(),
                 scales(),
@@ -48,17 +49,17 @@ final class IntegerExercises {
                 rounding(rows, filled(1, 2 * SEGMENT)));
     }
 
-    static Runnable product(int m, int k, int n) {
-        Packed left = left(m, k);
-        Packed right = right(k, n);
-        Matrix c = Matrix.zeros(m, n);
+    static Runnable product(Arena arena, int m, int k, int n) {
+        Packed left = left(arena, m, k);
+        Packed right = right(arena, k, n);
+        Matrix c = Matrix.allocate(arena, m, n);
         return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, false, IN_ORDER, 0);
     }
 
     /** Only a large right operand is read ahead. Zeros need no packing, and a few of its columns are enough. */
     private static Runnable streamedWeights() {
         int n = 16 * SEGMENT;
-        Packed left = left(8, SEGMENT);
+        Packed left = left(Arena.ofAuto(), 8, SEGMENT);
         MemorySegment zeros = bytes(Products.rightBytes(SEGMENT, n, Quantization.FULL));
         Packed right = new Packed(zeros, n, SEGMENT, Packed.Side.RIGHT, Quantization.FULL, false);
         Matrix c = Matrix.zeros(8, 128);
@@ -80,8 +81,8 @@ final class IntegerExercises {
     /** The result has a tile of whole vectors, and a ragged one. */
     private static Runnable partialSums() {
         int n = SEGMENT + 11;
-        Packed left = left(8, 64);
-        Packed right = right(64, n);
+        Packed left = left(Arena.ofAuto(), 8, 64);
+        Packed right = right(Arena.ofAuto(), 64, n);
         Matrix sums = Matrix.zeros(8, 2 * n);
         Matrix c = Matrix.zeros(8, n);
         Matrix wide = Matrix.zeros(8, 2 * n);
@@ -111,8 +112,8 @@ final class IntegerExercises {
         Matrix sums = Matrix.zeros(6, 2 * cols);
         Matrix decoded = Matrix.zeros(6, cols);
         MemorySegment message = bytes(MatrixCodec.maxBytes(6, 2 * cols));
-        Packed left = left(6, 64);
-        Packed right = right(64, cols);
+        Packed left = left(Arena.ofAuto(), 6, 64);
+        Packed right = right(Arena.ofAuto(), 64, cols);
         RoundedRows rounded =
                 RoundedRows.in(bytes(RoundedRows.bytes(6, cols)), 6, cols, Quantization.SIGNED, () -> decoded);
         return () -> {
@@ -145,13 +146,13 @@ final class IntegerExercises {
         };
     }
 
-    private static Packed left(int m, int k) {
-        MemorySegment into = bytes(Products.leftBytes(m, k, Quantization.SIGNED));
-        return Products.packLeft(filled(m, k), false, false, Quantization.SIGNED, into);
+    private static Packed left(Arena arena, int m, int k) {
+        MemorySegment into = bytes(arena, Products.leftBytes(m, k, Quantization.SIGNED));
+        return Products.packLeft(filled(arena, m, k), false, false, Quantization.SIGNED, into);
     }
 
-    private static Packed right(int k, int n) {
-        MemorySegment into = bytes(Products.rightBytes(k, n, Quantization.FULL));
-        return Products.packRight(filled(k, n), false, false, Quantization.FULL, into);
+    private static Packed right(Arena arena, int k, int n) {
+        MemorySegment into = bytes(arena, Products.rightBytes(k, n, Quantization.FULL));
+        return Products.packRight(filled(arena, k, n), false, false, Quantization.FULL, into);
     }
 }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs the kernels until the JIT has compiled them, and measures their speed. */
@@ -84,7 +85,7 @@ public final class KernelCalibration {
         int m = 96;
         int k = 512;
         int n = 192;
-        return 2e9 * m * k * n / medianNanos(product(m, k, n, false, Summation.FLOAT32));
+        return 2e9 * m * k * n / medianNanos(arena -> product(arena, m, k, n, false, Summation.FLOAT32));
     }
 
     /** Works like {@link #measureFlops}, for a product of 8-bit integers with their scales. */
@@ -93,7 +94,14 @@ public final class KernelCalibration {
         int m = 128;
         int k = 1024;
         int n = 256;
-        return 2e9 * m * k * n / medianNanos(IntegerExercises.product(m, k, n));
+        return 2e9 * m * k * n / medianNanos(arena -> IntegerExercises.product(arena, m, k, n));
+    }
+
+    /** A node takes a dozen readings in a row on every core. Left to the collector, their operands would force a full collection. */
+    private static long medianNanos(Function<Arena, Runnable> product) {
+        try (Arena arena = Arena.ofConfined()) {
+            return medianNanos(product.apply(arena));
+        }
     }
 
     private static long medianNanos(Runnable product) {
@@ -134,9 +142,9 @@ public final class KernelCalibration {
         Matrix out = Matrix.zeros(17, 150);
         MemorySegment buffer = bytes(Products.leftBytes(150, 150));
         // 23 rows take tiles of every height, and each must go round its loop.
-        Runnable deep = product(23, 25, 80, false, Summation.FLOAT32);
-        Runnable rounding = product(23, 2 * Summation.SEGMENT + 1, 64, true, new Summation(9));
-        Runnable shallow = product(15, 1, 120, true, Summation.FLOAT32);
+        Runnable deep = product(Arena.ofAuto(), 23, 25, 80, false, Summation.FLOAT32);
+        Runnable rounding = product(Arena.ofAuto(), 23, 2 * Summation.SEGMENT + 1, 64, true, new Summation(9));
+        Runnable shallow = product(Arena.ofAuto(), 15, 1, 120, true, Summation.FLOAT32);
         List<Runnable> exercises = new ArrayList<>();
         exercises.add(() -> {
             deep.run();
@@ -217,10 +225,10 @@ public final class KernelCalibration {
         };
     }
 
-    private static Runnable product(int m, int k, int n, boolean accumulate, Summation summation) {
-        Packed left = Products.packLeft(filled(m, k), false, bytes(Products.leftBytes(m, k)));
-        Packed right = Products.packRight(filled(k, n), false, bytes(Products.rightBytes(k, n)));
-        Matrix c = Matrix.zeros(m, n);
+    private static Runnable product(Arena arena, int m, int k, int n, boolean accumulate, Summation summation) {
+        Packed left = Products.packLeft(filled(arena, m, k), false, bytes(arena, Products.leftBytes(m, k)));
+        Packed right = Products.packRight(filled(arena, k, n), false, bytes(arena, Products.rightBytes(k, n)));
+        Matrix c = Matrix.allocate(arena, m, n);
         return () -> Products.multiply(left, Span.of(m), right, Span.of(n), c, accumulate, summation, 0);
     }
 
@@ -250,12 +258,20 @@ public final class KernelCalibration {
     }
 
     static Matrix filled(int rows, int cols) {
-        Matrix matrix = Matrix.zeros(rows, cols);
+        return filled(Arena.ofAuto(), rows, cols);
+    }
+
+    static Matrix filled(Arena arena, int rows, int cols) {
+        Matrix matrix = Matrix.allocate(arena, rows, cols);
         matrix.data().fill((byte) 0x3e);
         return matrix;
     }
 
     static MemorySegment bytes(long size) {
-        return Arena.ofAuto().allocate(size, Matrix.ALIGNMENT);
+        return bytes(Arena.ofAuto(), size);
+    }
+
+    static MemorySegment bytes(Arena arena, long size) {
+        return arena.allocate(size, Matrix.ALIGNMENT);
     }
 }
