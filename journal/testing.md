@@ -468,3 +468,31 @@ So the disks passed, and no node held anything for the job a minute after it. Al
 
 Gateway 2 did not creep. Read every quarter of an hour, it had 926 to 956 MB until the 45th minute, and 1,158 to 1,230 from the 60th on. Its live heap went from about 200 MB to about 260 in the same step.
 It held no share of the job in those first three readings, and one in all later ones. We suppose that training and leading take that heap, and did not trace it. Code and classes still gained 42 MB in 105 minutes, which is most of the allowance.
+
+## Before the eleventh night
+
+**The benchmark itself had broken.** Its first start, with the seed 407135, took one reading and no more. It read every packed manifest as a map, and the record of a merge, which is new, is a list. The exception would have shown only
+when the analysts had ended, two hours later. We ended that start after six minutes. The benchmark now knows a page of history by its definitions, so a layer of deleted rows explains no growth either, and a failed reading ends the night at once.
+Its limits, timing and workload are as they were.
+
+Two short nights then ran with `--threads 4` on three busy cores of an Emerald Rapids: one for ten minutes at two queries a second, with the broken readings, and one for 14 at four. We took histograms, heap dumps, the JVM's account of its memory and the collector's log.
+
+| What we suspected | What we saw | Outcome |
+|---|---|---|
+| The step in the live heap when a gateway begins to train | It had 198 MB live, and the two that did not train 155 and 168. Decoded held-out rows were about 17 of that | [Fixed](bugs/run-kept-the-rows-of-its-last-check.md) |
+| The rest of that step | 5 to 12 MB of cached vectors, which go after two idle minutes, 6 for the order of the examples, and 3 of traces | Each has a bound, and stays |
+| Why a spare's heap is so much smaller | Full collections shrank it, which measuring its speed had forced | [Fixed](bugs/measuring-a-spare-forced-a-full-collection.md) |
+| Statements that are kept | 8 to 9 MB, in a history of 100 | No leak |
+| Trino's counters, which gained 4,400 in three minutes | The heap dump had them in running tasks | A wrong guess |
+| A class for each statement | About 400 new classes in three minutes, half of them method handles, and under 60 generated filters. Classes took 4 MB in the first three minutes, and 3 in the next five | Too short to say where it levels off |
+| Compiled code | From 59 to 85 MB in eight minutes, two thirds of it with profiling. With what the JVM keeps beside it, 91 to 136 | **Not mended** |
+
+Code that runs a few times for each statement reaches the optimizing compiler only after thousands of statements, so at this load the compiler works all night. The night's figure for code leaves out what lies beside it,
+so the 14 and 19 MB that the tenth night's gateways gained in the hour that is judged may have been most of the 30 allowed. We thought of a code cache in one piece, as small nodes have.
+After twelve minutes only 1 and 3 MB of the profiled segment were free for it to use, so we left the flags alone.
+
+The second short night had the first fix. Its two training gateways began at about 200 MB of what counts as live heap under G1, where the first had about 250, but one reached 253 later, since that figure includes old garbage.
+So we cannot say what the fix gains there. That night **failed** on this gateway's live heap, and on the disks, at 29 MB a minute, in quarters of under four minutes. We ended it before its last comparison of bits. No short night had the second fix.
+
+**What can still fail a sound system.** Under G1 a gateway's heap was about 490 MB while it trained and 385 when it did not, so one that begins to train late breaks the limit.
+And in the tenth night the job took 137 MB while one node had nearly all of it, and about 200 while four shared it evenly. Which happens depends on the speeds that busy cores show.

@@ -960,6 +960,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The planning of a task was not held to the clients' share of a node that trains](planning-of-tasks-ignores-the-clients-share.md) |  | fixed |
 | PROMISE | [A small node's resident memory creeps up for hours under a steady load](resident-memory-creeps-through-a-night.md) |  | **open** |
 | PROMISE | [Reading stored vectors left native memory to a collector that had no reason to run](cursors-left-native-memory-to-the-collector.md) |  | fixed |
+| PROMISE | [A run kept the decoded rows of its last held-out check](run-kept-the-rows-of-its-last-check.md) |  | fixed |
+| PROMISE | [Measuring a node's speed forced a full collection](measuring-a-spare-forced-a-full-collection.md) |  | fixed |
 | PROMISE | [The text behind the catalog `tpch` took 300 MB that no budget counted](sample-text-is-outside-the-nodes-memory.md) |  | fixed |
 | PROMISE | [Padded schedules filled the catalog, so that nobody could write](schedules-filled-the-catalog.md) | G6 | fixed |
 | PROMISE | [The working memory of ended threads piles up for as long as half an hour](scratch-of-ended-threads-piles-up.md) |  | fixed |
