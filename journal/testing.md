@@ -481,9 +481,9 @@ Two short nights then ran with `--threads 4` on three busy cores of an Emerald R
 |---|---|---|
 | The step in the live heap when a gateway begins to train | It had 198 MB live, and the two that did not train 155 and 168. Decoded held-out rows were about 17 of that | [Fixed](bugs/run-kept-the-rows-of-its-last-check.md) |
 | The rest of that step | 5 to 12 MB of cached vectors, which go after two idle minutes, 6 for the order of the examples, and 3 of traces | Each has a bound, and stays |
-| Why a spare's heap is so much smaller | Full collections shrank it, which measuring its speed had forced | [Fixed](bugs/measuring-a-spare-forced-a-full-collection.md) |
+| Why a spare's heap is so much smaller | Full collections shrank it, from 480 to 336 MB. Measuring its speed had forced them | [Fixed](bugs/measuring-a-spare-forced-a-full-collection.md) |
 | Statements that are kept | 8 to 9 MB, in a history of 100 | No leak |
-| Trino's counters, which gained 4,400 in three minutes | The heap dump had them in running tasks | A wrong guess |
+| Trino's counters, which gained 4,400 in three minutes | Two minutes later a heap dump had few, and those in running tasks | A wrong guess |
 | A class for each statement | About 400 new classes in three minutes, half of them method handles, and under 60 generated filters. Classes took 4 MB in the first three minutes, and 3 in the next five | Too short to say where it levels off |
 | Compiled code | From 59 to 85 MB in eight minutes, two thirds of it with profiling. With what the JVM keeps beside it, 91 to 136 | **Not mended** |
 
@@ -494,5 +494,5 @@ After twelve minutes only 1 and 3 MB of the profiled segment were free for it to
 The second short night had the first fix. Its two training gateways began at about 200 MB of what counts as live heap under G1, where the first had about 250, but one reached 253 later, since that figure includes old garbage.
 So we cannot say what the fix gains there. That night **failed** on this gateway's live heap, and on the disks, at 29 MB a minute, in quarters of under four minutes. We ended it before its last comparison of bits. No short night had the second fix.
 
-**What can still fail a sound system.** Under G1 a gateway's heap was about 490 MB while it trained and 385 when it did not, so one that begins to train late breaks the limit.
+**What can still fail a sound system.** Under G1 a gateway's heap was about 490 MB while it trained and 385 when it did not, so one that begins to train late may break the limit. Forced collections had a part in that.
 And in the tenth night the job took 137 MB while one node had nearly all of it, and about 200 while four shared it evenly. Which happens depends on the speeds that busy cores show.
