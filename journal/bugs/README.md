@@ -12,6 +12,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| PROMISE | [Late answers of witnesses filled a former leader's log with errors](late-answers-failed-on-a-former-leader.md) |  | fixed |
 | LOSS | [The only gateway silently forgot changes if its log lost whole entries at its end and its mark was lost too](cleanly-cut-log-passes-for-whole.md) |  | fixed |
 | LOSS | [An election on full disks destroyed the catalog](election-on-full-disks-destroyed-the-catalog.md) | H12 | fixed |
 | LOSS | [A gateway that had lost its disk passed for a sound one once it knew a term, so confirmed changes were lost without a word](empty-gateway-that-had-voted-passed-for-a-sound-one.md) |  | fixed |

@@ -238,7 +238,7 @@ public final class Replica implements AutoCloseable {
         Witnessed witnessed = answer.witnessed();
         heardAsLeader(term, answer.heardOf());
         heardAsLeader(term, witnessed.last());
-        if (witnessed.termAfter(term) > term) {
+        if (witnessed.termAfter(term) > term && term() == term) {
             transport.stepDown(term, witnessed.term());
         }
     }

@@ -8,6 +8,8 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.raft.RaftCatalog;
 import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.log.Voters;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
+import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Dispatcher;
 import dev.weft.cluster.rpc.Endpoint;
@@ -38,7 +40,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three gateways, of which one is asked for its vote between taking an entry and writing it. Calls are passed in memory. */
+/** Three gateways, whose election crosses an entry or a witness's answer. Calls are passed in memory. */
 final class VoteRaceTest {
     private static final List<Address> GATEWAYS =
             List.of(new Address("g0", 1), new Address("g1", 1), new Address("g2", 1));
@@ -57,16 +59,7 @@ final class VoteRaceTest {
 
     @Test
     void aFollowerDoesNotBothAcknowledgeAnEntryAndElectACandidateThatLacksIt(@TempDir Path root) throws Exception {
-        for (Address gateway : GATEWAYS) {
-            Node node = new Node(gateway);
-            Path folder = root.resolve(gateway.host()).resolve("raft");
-            catalogs.put(
-                    gateway,
-                    new RaftCatalog(folder, gateway, GATEWAYS, () -> "", Optional::empty, node, node, Runnable::run));
-        }
-        GATEWAYS.forEach(gateway -> put(gateway, "old"));
-        GATEWAYS.forEach(this::read);
-        Address leader = catalogs.get(GATEWAYS.getFirst()).leader().orElse(GATEWAYS.getFirst());
+        Address leader = start(root);
         Address follower = GATEWAYS.get((GATEWAYS.indexOf(leader) + 1) % 3);
         Address candidate = GATEWAYS.get((GATEWAYS.indexOf(leader) + 2) % 3);
 
@@ -84,6 +77,33 @@ final class VoteRaceTest {
 
         isCut = ends -> ends.contains(leader);
         assertThat(read(candidate)).as("the confirmed change").isEqualTo("new");
+    }
+
+    @Test
+    void aWitnessesAnswerThatArrivesAfterTheTermHasEndedChangesNothing(@TempDir Path root) throws Exception {
+        Address leader = start(root);
+        Replica former = replicaOf(leader);
+        long ended = former.term();
+        stand(replicaOf(GATEWAYS.get((GATEWAYS.indexOf(leader) + 1) % 3)), leader);
+        await("the next term", () -> former.term() > ended);
+
+        former.heardAsLeader(ended, Answer.ofSeat(Witnessed.NOTHING.promise(ended + 1), true));
+
+        assertThat(read(leader)).isEqualTo("old");
+    }
+
+    /** Returns the leader, once all have the first change. */
+    private Address start(Path root) {
+        for (Address gateway : GATEWAYS) {
+            Node node = new Node(gateway);
+            Path folder = root.resolve(gateway.host()).resolve("raft");
+            catalogs.put(
+                    gateway,
+                    new RaftCatalog(folder, gateway, GATEWAYS, () -> "", Optional::empty, node, node, Runnable::run));
+        }
+        GATEWAYS.forEach(gateway -> put(gateway, "old"));
+        GATEWAYS.forEach(this::read);
+        return catalogs.get(GATEWAYS.getFirst()).leader().orElse(GATEWAYS.getFirst());
     }
 
     /** Ratis writes a leader's entries on these threads, after it has let go of its lock. */
