@@ -83,3 +83,31 @@ That would not have saved this run, whose check began before the verdict. A comm
 **The question: after this round's changes, how many rows does the user's own cluster learn from, and what do a check, the end, a kill and 300 analysts cost there?**
 The simulator was fitted to the earlier runs, so it cannot judge itself, and the witnesses' panel, the kept pieces of a scan and the pass in the executor have never met 400 nodes.
 It runs once: four minutes alone, and four beside the analysts, with a kill in the second half. The machines are as before, two nodes on each of 200 with eight cores, so that the figures compare.
+
+It ran 17db601a7 with the seed 7504, on **Zen 4** machines with VNNI, as had [the release's slow run](where-the-time-goes.md#the-run). The gateways had four cores. The first run above had Zen 5, so only the middle column compares, and that ran on another day.
+We did not record how much time the hosts withheld. A third job of 100 s followed, for a check of held-out rows. [The rows of `system.iterations`](runs/target-on-format-5.csv.gz) are kept.
+
+| | Zen 5, 1a0d90f7 | Zen 4, 45dc9e81 | **Zen 4, now** | Target |
+|---|--:|--:|--:|--:|
+| Steady rows a second, alone | 3,300 | 1,400 | **2,160** (iterations 21 to 50; 2,060 from the third) | 6,600: **missed** |
+| The whole statement | 2,412 | 1,005 | 1,385 | |
+| Steady beside analysts, outside faults | 3,030 to 3,410 | | 2,115, or 98%; 1,930, or 89%, with the slow iterations around the faults | 90% |
+| The whole statement, with a sick node and a kill | 1,247 | | 981 | |
+| Training time that a check costs | Up to 42 s | | About 6 s, in a pass of 35 s | 2 s: **missed** |
+| From the last iteration's commit to the end | 45 and 99 s | | 41 and 95 s | 10 s: **missed** |
+| A kill, with three repeated iterations | 40 s, with eleven | | About 22 s | 15 s: **missed** |
+| Lookups' median and p99, ms | 31, 886 | 29, 131 | 25, 228; outside bursts 111 | 100: **missed** |
+| Attempts without a fault of ours | None | Nine in 600 s | One in 650 s, and a second was under way | |
+
+All 1,672 answers were right, and no statement failed. The repeated iterations that we saw twice had the same losses, to the four digits that were printed. The held-out loss was 0.211 after 50 iterations and 0.197 after 92.
+The check's cost is what the eight iterations beside it took over 4.08 s each, which the two before it had taken: 38.7 s for 32.6. That is one check, among iterations that vary by a second.
+The kill came three iterations after a commit, so it was a cheap one. In the mean it would repeat 30 s more.
+
+**An iteration took 3.97 s:** 1.05 of arithmetic, 0.37 of links, 1.84 for the slowest node and 0.70 for the round trip. So the round trip has shrunk from 2.7 s with its shifts, and no tile was shifted, but the wait for the slowest node is as long as it was.
+
+- **One machine was the busiest in 35 of 48 iterations, and it was never relieved,** though 28 spares stood idle. Its nodes served their links for 2 s, where the mean node took 0.37. It has two nodes, and others were nearly as slow, so relieving any one node promises 2%, and the rule wants 15%.
+  We ranked the nodes by iterations 3 to 20, and took the busiest of the rest in 21 to 50. Without the worst 1, 2, 4, 16 and 28, its 3.09 s become 3.02, 2.95, 2.75, 2.64 and 2.48. So relieving many at once could gain a sixth of an iteration, if the spares were good. That is not built.
+- **The second night's end made three passes in a row:** the new version, the published one, and the new one again. A job of four minutes had not scored the published one ahead.
+- **A cold job's first iteration ended 46 s after `TRAIN`,** of which planning took 12 and the scan 20. Warm jobs took 28 s.
+- **Leaving a sick node cost about 20 s,** for the save during which training stands.
+- **The leader lost its lead while it coordinated the table's `CREATE TABLE AS`** on 400 nodes. The statement succeeded. Late answers to its reads then [filled its log with errors](bugs/late-answers-failed-on-a-former-leader.md).
