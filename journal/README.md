@@ -71,6 +71,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The table format](table-format.md) | How a table of a million files commits in one small record |
 | [Merging small files](merging.md) | How appends become few files in five writes |
 | [Row order](row-order.md) | How writers untangle the pages of concurrent splits, and choose each chunk's encoding |
+| [Moving frames](moving-frames.md) | Why windows combine states in a tree, and number the values between NULLs |
 | [Deleted rows](deleted-rows.md) | Why they lie in roots of their own, when two changes conflict, and how a deletion follows a merge |
 | [Stopping early](stopping-early.md) | How filters, `LIMIT`, `min`, `max` and Bloom filters read little, and why results have no gzip |
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |

@@ -31,6 +31,7 @@ public final class Everyday implements Callable<Integer> {
         FEW,
         CORRECT,
         COPY,
+        WINDOWS,
         PANDAS,
         ASOF,
         WIDE,
@@ -103,6 +104,7 @@ public final class Everyday implements Callable<Integer> {
             case FEW -> new FewRows(site).measure();
             case CORRECT -> new Corrections(site).measure();
             case COPY -> CopiedReadings.measure(site);
+            case WINDOWS -> Windows.measure(site, peers);
             case PANDAS -> Frames.measure(site, peers);
             case ASOF -> AsOfJoins.measure(site, peers);
             case WIDE -> List.of(Scoring.wide(site, peers));

@@ -87,6 +87,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "ValuesMends",
             "VarianceMends",
             "ViewMends",
+            "WindowMends",
             "WindowSums",
             "WriterMends",
             "ZoneMends");
