@@ -27,7 +27,7 @@ One node on four cores of an Emerald Rapids Xeon, with a load of about 60 on its
 | DuckDB 1.5.1, from Parquet | 0.68, 0.55, 0.67 | 1.17, 1.18, 1.22 | |
 
 Weft's processor time is that of the query's tasks, and DuckDB's that of its process. The first, cold search took 5.5 s. Joining all 10 million shipments to the one before on their lane took 25 processor seconds and 362 MB, and 24 under a limit of 250 MB.
-`weft bench everyday asof` times such a join with even keys and with a busy one.
+`weft bench everyday asof` times such a join with even keys and with a busy one. At `--scale 0.3`, on a fresh node beside a running test, it gave 6.6 and 4.6 times DuckDB's 0.18 and 0.16 s. It has not been run at its full size.
 
 ## Few left rows
 
@@ -43,4 +43,5 @@ Our first rule kept Trino's plan only for a hundredth as many rows as keys, and 
 ## What went wrong
 
 - An inner join without keys becomes nested loops, so it gets a key that is the same in all rows. The first was made from the left row's unique id, on which Trino refuses any condition.
+- The benchmark's busy key did not end in five minutes. Its left side has the filter `reading_id % 16 = 0`, which Trino takes to leave one row, so it kept all pairs. An estimate now counts only if the filters compare plain columns.
 - The seeded test differed from its oracle once in twelve seeds, and the oracle was wrong: [Trino's search goes astray at NaN](bugs/inequality-join-lost-pairs-beside-nan.md).

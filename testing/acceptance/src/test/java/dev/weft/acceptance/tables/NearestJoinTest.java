@@ -111,6 +111,10 @@ final class NearestJoinTest {
                 assertThat(plan(sql, query)).contains(SEARCH).doesNotContain("TopNRanking");
                 assertThat(sql.longValue(query)).isEqualTo(299_999);
             }
+            String join =
+                    "SELECT r.n FROM (SELECT * FROM history WHERE %s) l, NEAREST (FROM history r WHERE r.k = l.k MATCH r.n < l.n)";
+            assertThat(plan(sql, join.formatted("n % 2 = 0"))).contains(SEARCH);
+            assertThat(plan(sql, join.formatted("n BETWEEN 5 AND 9"))).doesNotContain(SEARCH);
         }
     }
 

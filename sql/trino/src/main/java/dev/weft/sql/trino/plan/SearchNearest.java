@@ -25,6 +25,7 @@ import io.trino.sql.ir.IsNull;
 import io.trino.sql.planner.OrderingScheme;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolsExtractor;
+import io.trino.sql.planner.optimizations.PlanNodeSearcher;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.plan.DataOrganizationSpecification;
 import io.trino.sql.planner.plan.FilterNode;
@@ -81,7 +82,11 @@ record SearchNearest(Metadata metadata, StatsCalculator statistics) implements P
                 .filter(count -> count >= 1)
                 .max()
                 .orElse(1);
-        return estimates.getStats(join.getLeft()).getOutputRowCount() <= PAIRS_FOR_A_SORT * Math.sqrt(keys);
+        // A condition on a computed value, such as id % 2 = 0, may be taken to leave one row of millions.
+        boolean isGuess = PlanNodeSearcher.searchFrom(join.getLeft())
+                .where(node -> node instanceof FilterNode filter && !Leakproof.test(filter.getPredicate()))
+                .matches();
+        return !isGuess && estimates.getStats(join.getLeft()).getOutputRowCount() <= PAIRS_FOR_A_SORT * Math.sqrt(keys);
     }
 
     private static PlanNode beneath(PlanNode projections, PlanNode join) {
