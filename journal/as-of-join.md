@@ -27,7 +27,7 @@ One node on four cores of an Emerald Rapids Xeon, with a load of about 60 on its
 | DuckDB 1.5.1, from Parquet | 0.68, 0.55, 0.67 | 1.17, 1.18, 1.22 | |
 
 Weft's processor time is that of the query's tasks, and DuckDB's that of its process. The first, cold search took 5.5 s. Joining all 10 million shipments to the one before on their lane took 25 processor seconds and 362 MB, and 24 under a limit of 250 MB.
-`weft bench everyday asof` times such a join with even keys and with a busy one. At `--scale 0.3`, on a fresh node beside a running test, it gave 6.6 and 4.6 times DuckDB's 0.18 and 0.16 s. It has not been run at its full size.
+`weft bench everyday asof` times such a join with even keys and with a busy one. At `--scale 0.3`, on a fresh node beside a running test, it gave 6.6 and 4.6 times DuckDB's 0.18 and 0.16 s. At its full size it gave 1.31 s (1.30 to 1.63) and 1.00 s (0.98 to 1.06), which is 1.7 and 1.3 times DuckDB's.
 
 ## Few left rows
 
