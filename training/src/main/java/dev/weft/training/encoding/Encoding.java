@@ -83,8 +83,13 @@ public record Encoding(
      * @param oneIn how many of the source's rows there were for each of its own
      * @param rowsOfClasses in the source, as far as it shows them
      * @param leftOutShare the rows that a holdout's condition kept from the fit, for each fitted one
+     * @param meanWeight is present if there is a column of weights, and is in its own units
      */
-    public record IdSample(long oneIn, SortedMap<String, Long> rowsOfClasses, double leftOutShare) {}
+    public record IdSample(
+            long oneIn,
+            SortedMap<String, Long> rowsOfClasses,
+            double leftOutShare,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Double> meanWeight) {}
 
     /**
      * A row of {@code m.inputs}. A value x is fed as {@code (x - mean) / scale}.
@@ -120,10 +125,16 @@ public record Encoding(
         return id.flatMap(Id::sample).isPresent();
     }
 
+    /** The mean weight at the fit, as {@link SampleWeights} reads it. It is present if the rows have weights and are drawn by their ids. */
+    public Optional<Double> meanWeightOfDrawnIds() {
+        return id.flatMap(Id::sample).flatMap(IdSample::meanWeight).map(mean -> Math.scalb(mean, -weightExponent));
+    }
+
     /** This encoding of a sample, for its whole source. */
     public Encoding drawnById(IdSample sample) {
         Id own = id.orElseThrow();
-        String words = "draws the rows; all figures are estimated from a sample of the ids";
+        String words = "draws the rows; %s figures are estimated from a sample of the ids"
+                .formatted(sample.oneIn > 1 ? "all" : "a job's");
         return new Encoding(
                 features,
                 target,

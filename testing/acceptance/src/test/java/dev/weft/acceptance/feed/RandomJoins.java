@@ -56,6 +56,19 @@ final class RandomJoins {
                         source.formatted(joined));
     }
 
+    /** The same with weights that may be NULL or 0. Some have a tail that a sample would miss, and some a factor that they are divided by. */
+    String weightedModel(int number) {
+        String[] weights = {
+            "IF(x > 0.99999, 2000, IF(x > 0.99, 30, nullif(day % 4, 3)))",
+            "1e-30 * IF(x < -0.99, 16, 1 + day % 3)",
+            "1 / (1.0001 - x)"
+        };
+        return any("", ", class_weights = 'balanced'") + ", sample_weight = 'w'"
+                + model(number)
+                        .replace("embed = ARRAY['id']", "id = 'id'")
+                        .replaceFirst("id, day, x, t", "id, %s AS w, day, x, t".formatted(weights[number % weights.length]));
+    }
+
     private String any(String... choices) {
         return choices[random.nextInt(choices.length)];
     }

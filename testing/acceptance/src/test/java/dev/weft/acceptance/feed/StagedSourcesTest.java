@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class StagedSourcesTest {
     private static final String SMALL_SAMPLES = "-Dweft.sample-rows=512";
     private static final int SOURCES = 7;
+    private static final int WEIGHTED_SOURCES = 3;
 
     private static final String OF_SHIPMENT = " JOIN (SELECT id, max(t) AS t FROM readings GROUP BY id) r USING (id)";
     private static final String NATURAL =
@@ -59,7 +60,9 @@ final class StagedSourcesTest {
 
     static Stream<String> models() {
         var joins = new RandomJoins(70);
-        return IntStream.range(0, SOURCES).mapToObj(joins::model);
+        return Stream.concat(
+                IntStream.range(0, SOURCES).mapToObj(joins::model),
+                IntStream.range(0, WEIGHTED_SOURCES).mapToObj(new RandomJoins(71)::weightedModel));
     }
 
     @ParameterizedTest
@@ -95,6 +98,43 @@ final class StagedSourcesTest {
             assertThat(resultIn(sql, 76)).isEqualTo(resultIn(other, 76));
             String batch = "SELECT * FROM TABLE(training_batch(model => 'm', iteration => 73)) ORDER BY 1, 2";
             assertThat(sql.rows(batch)).hasSize(64).isEqualTo(other.rows(batch));
+        }
+    }
+
+    /** One row has half of the weight, and so 1,500 of about 13,500 examples. */
+    @Test
+    void aHeavyRowIsFittedToAndHasItsShareOfEachBatch() {
+        String model =
+                ", id = 'id', sample_weight = 'w', class_chances = 'equal') AS SELECT id, IF(day = 77 AND customer = 2708, 12000, 1) AS w, x, t, late FROM shipments LEFT"
+                        + OF_SHIPMENT;
+        assertThat(trained(staged, model)).isEqualTo(trained(whole, model));
+        try (Sql sql = staged.connect()) {
+            assertThat((String) sql.value("EXPLAIN TRAIN MODEL m FOR 6 ITERATIONS"))
+                    .contains("rows of main.shipments are drawn by their id");
+            assertThat((Double) sql.value("SELECT mean - sin(7711) / 2 FROM m.inputs WHERE position = 0"))
+                    .isBetween(-0.01, 0.01);
+            for (int iteration : new int[] {2, 5}) {
+                assertThat(sql.longValue(
+                                "SELECT count_if(id = to_base(7711 * 7919, 36)) FROM TABLE(training_batch(model => 'm', iteration => %d))"
+                                        .formatted(iteration)))
+                        .isBetween(3L, 13L);
+            }
+        }
+    }
+
+    @Test
+    void mildWeightsAreFittedToASampleAndBadOnesFailAJobWhereverTheyAre() {
+        String model = ", id = 'id', sample_weight = '%s') AS SELECT id, w, x, t, late FROM loads LEFT" + OF_SHIPMENT;
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE loads AS SELECT id, 1e0 + day % 3 AS w, x, late FROM shipments");
+            assertThat(create(sql, model.formatted("t")).toString()).doesNotContain("from a sample");
+            assertThat(create(sql, model.formatted("w")).toString()).contains("all figures are estimated");
+            sql.execute("INSERT INTO loads VALUES ('new', -1, 0, false)");
+            assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("at least 0");
+            sql.execute("UPDATE loads SET w = abs(w) / 1000");
+            assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("too small for");
+            sql.execute("ALTER MODEL m REFIT");
+            sql.execute("TRAIN MODEL m TO VERSION 1");
         }
     }
 

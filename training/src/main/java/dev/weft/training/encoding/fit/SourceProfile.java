@@ -80,6 +80,10 @@ public final class SourceProfile {
     @JsonProperty
     private double largestWeight;
 
+    /** It stays 0 without a column of weights. */
+    @JsonProperty
+    private ExactSum totalWeight = new ExactSum();
+
     /** The sum of each class's sample weights. It stops growing once there are too many, and is then of no use. */
     @JsonProperty
     private Map<String, ExactSum> classWeights = new HashMap<>();
@@ -164,6 +168,7 @@ public final class SourceProfile {
                 weights[row] =
                         SampleWeights.of(roles.columns().get(roles.weight()).name(), page.column(roles.weight()), row);
                 largestWeight = Math.max(largestWeight, weights[row]);
+                totalWeight.add(weights[row]);
                 if (roles.hasLabel() && !roles.regression()) {
                     weightOfClass(page.column(roles.label()).text(row)).add(weights[row]);
                 }
@@ -230,6 +235,7 @@ public final class SourceProfile {
         skippedRows += other.skippedRows;
         weightlessRows += other.weightlessRows;
         largestWeight = Math.max(largestWeight, other.largestWeight);
+        totalWeight.add(other.totalWeight);
         other.classWeights.forEach((name, sum) -> weightOfClass(name).add(sum));
         for (int cross = 0; cross < crosses.size(); cross++) {
             crosses.get(cross).add(other.crosses.get(cross));
@@ -345,6 +351,10 @@ public final class SourceProfile {
 
     double largestWeight() {
         return largestWeight;
+    }
+
+    ExactSum totalWeight() {
+        return totalWeight;
     }
 
     long weightlessRows() {

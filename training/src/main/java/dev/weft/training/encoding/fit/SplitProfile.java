@@ -1,5 +1,6 @@
 package dev.weft.training.encoding.fit;
 
+import dev.weft.training.encoding.exact.ExactSum;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
 import dev.weft.training.encoding.Holdout;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
  */
 public record SplitProfile(SourceProfile trained, SourceProfile heldOut, AlikeRows alike, LeftOut leftOut) {
     private static final int ROWS_OF_AN_ID_MAX = 4;
+
+    /** The share of the weight about which a sample may be wrong. */
+    private static final double DOUBTFUL_WEIGHT_MAX = 0.01;
 
     /** Counts the rows that a holdout's condition keeps from the fit. */
     public static final class LeftOut {
@@ -118,6 +122,31 @@ public record SplitProfile(SourceProfile trained, SourceProfile heldOut, AlikeRo
         Stream.of(trained, heldOut)
                 .forEach(side -> ids.add(side.summary(side.roles().id()).keys()));
         return ids.total() <= ROWS_OF_AN_ID_MAX * ids.estimate();
+    }
+
+    /** It is present if there is a column of weights, and any row. */
+    public Optional<Double> meanWeight() {
+        return trained.roles().hasWeight() && rows() > 0
+                ? Optional.of(totalWeight().dividedBy(rows()))
+                : Optional.empty();
+    }
+
+    /**
+     * Whether this sample's weighted figures are like its source's, since no few rows have much of the weight, within it or outside.
+     *
+     * @param heavy all of the source's heavy rows
+     */
+    public boolean weighsLikeItsSource(SplitProfile heavy, long oneIn) {
+        double largest = Math.max(trained.largestWeight(), heldOut.largestWeight());
+        return largest / meanWeight().orElseThrow() <= DOUBTFUL_WEIGHT_MAX * rows()
+                && heavy.totalWeight().dividedBy(totalWeight()) <= DOUBTFUL_WEIGHT_MAX * oneIn;
+    }
+
+    private ExactSum totalWeight() {
+        var both = new ExactSum();
+        both.add(trained.totalWeight());
+        both.add(heldOut.totalWeight());
+        return both;
     }
 
     /** The classes that have been seen, in no order. There are none unless the model classifies and they could be counted. */

@@ -50,7 +50,28 @@ public record IdRange(long seed, long from, long length) {
     }
 
     public boolean contains(long idHash) {
-        return (((RowHashes.combine(seed, idHash) >>> Integer.SIZE) - from) & (ALL - 1)) < length;
+        return offsetOf(idHash) < length;
+    }
+
+    /**
+     * Whether the range has any of the places of a row that weighs so many times what one place stands for. Those begin at the id's own, and lie
+     * evenly round all ids. Their number is a power of two, so a heavier row has all places of a lighter one.
+     */
+    public boolean contains(long idHash, double times) {
+        return (offsetOf(idHash) & ((ALL >> doublingsFor(times)) - 1)) < length;
+    }
+
+    /** For how many rows of that weight one of a sample stands. */
+    public long oneIn(double times) {
+        return Math.max(1, oneIn() >> doublingsFor(times));
+    }
+
+    private static int doublingsFor(double times) {
+        return times <= 1 ? 0 : Math.min(Integer.SIZE, Math.getExponent(Math.nextDown(times)) + 1);
+    }
+
+    private long offsetOf(long idHash) {
+        return ((RowHashes.combine(seed, idHash) >>> Integer.SIZE) - from) & (ALL - 1);
     }
 
     public double share() {

@@ -81,6 +81,12 @@ public record Shuffle(long seed, int segmentBits, boolean byId) {
         return (int) ((byId ? hash : RowHashes.combine(hash, copy)) >>> (Long.SIZE - segmentBits));
     }
 
+    /** Where a row that is drawn by its id has one of its portions. The first so many lie at its {@linkplain IdRange#contains(long, double) places}. */
+    int segmentOfPortion(long id, int portion) {
+        return (homeOf(id) + (int) (Integer.toUnsignedLong(Integer.reverse(portion)) >>> (Integer.SIZE - segmentBits)))
+                & (segments() - 1);
+    }
+
     /** The ids that are dealt to some segments. */
     IdRange idsOf(SegmentRange range) {
         long each = IdRange.ALL >> segmentBits;

@@ -11,6 +11,11 @@ public record Window(Shuffle shuffle, SegmentRange segments) {
         return segments.slotOf(shuffle, shuffle.segmentOf(content, copy));
     }
 
+    /** The same for a portion of a row that is drawn by its id. Each segment gets one before any gets another. */
+    public int slotOfPortion(long id, int portion) {
+        return segments.slotOf(shuffle, shuffle.segmentOfPortion(id, portion));
+    }
+
     /** Which of a content's first so many copies is the first in the window. It is their number if none is. */
     public long firstInside(long content, long copies) {
         long copy = 0;

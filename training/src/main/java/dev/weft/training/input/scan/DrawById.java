@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import java.util.function.ToDoubleFunction;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.PredictionTarget;
@@ -32,11 +33,18 @@ public final class DrawById {
     /** A pilot tells a share of the rows to within a fifth of this. */
     private static final double SHARE_SHOWN_BY_A_PILOT = 0.01;
 
+    /** A row of over so many times the fit's mean weight is in a pilot with a greater chance, and counts for fewer. */
+    private static final int MEANS_OF_A_PLACE = 4;
+
+    /** Rows are chosen by weights that have not been rounded to floats yet. */
+    private static final double ROOM_FOR_ROUNDING = 0.999;
+
     private final Encoding encoding;
     private final Encoding.IdSample sample;
     private final Optional<PredictionTarget.Classes> classes;
     private final long[] fittedRows;
     private final IdRange[] pilots;
+    private final double weightOfAPlace;
 
     private DrawById(Encoding encoding, Encoding.IdSample sample) {
         this.encoding = encoding;
@@ -49,6 +57,9 @@ public final class DrawById {
                         .toArray())
                 .orElse(new long[] {encoding.rows()});
         pilots = Arrays.stream(fittedRows).mapToObj(DrawById::pilotOf).toArray(IdRange[]::new);
+        weightOfAPlace = encoding.meanWeightOfDrawnIds()
+                .map(mean -> MEANS_OF_A_PLACE * mean)
+                .orElse(Double.POSITIVE_INFINITY);
     }
 
     public static Optional<DrawById> of(Encoding encoding) {
@@ -59,9 +70,11 @@ public final class DrawById {
         return IdRange.sample(Math.min(PILOT_BITS_MAX, IdRange.bitsFor(rows, PILOT_ROWS)));
     }
 
-    /** For how many rows one of a class counts. */
-    long timesOf(int label, long id) {
-        return pilots[label].contains(id) ? pilots[label].oneIn() : 0;
+    /** For how many rows one counts. */
+    long timesOf(Lot lot, long id) {
+        IdRange pilot = pilots[lot.label()];
+        double places = lot.side() == Lot.Side.HELD_OUT ? 1 : lot.weight() / weightOfAPlace;
+        return pilot.contains(id, places) ? pilot.oneIn(places) : 0;
     }
 
     /** The rows in which a job looks for missing labels, unknown values and drift. A limit that is half as high takes four times as many, and one of 0 takes all. */
@@ -90,24 +103,28 @@ public final class DrawById {
                 || !draw.heldOut().stream().allMatch(SourceScan.Hold.class::isInstance)) {
             return Optional.empty();
         }
-        List<Band> bands = new ArrayList<>(byClass(Side.BOTH, label -> pilots[label]));
+        List<Band> bands = new ArrayList<>(byClass(Side.BOTH, label -> pilots[label], _ -> weightOfAPlace));
         draw.counted().map(Band::of).ifPresent(bands::add);
         if (!examples.windows().isEmpty()) {
             List<IdRange> ofStrata =
                     examples.windows().stream().map(Window::ids).toList();
+            double[] classWeights = DrawCounts.classWeightsOf(encoding);
             bands.addAll(byClass(
-                    Side.TRAINED, label -> ofStrata.get(examples.strata().of(label))));
+                    Side.TRAINED,
+                    label -> ofStrata.get(examples.strata().of(label)),
+                    label -> examples.portions().weightMax() / classWeights[label]));
         }
-        draw.heldOut().ifPresent(hold -> bands.addAll(byClass(Side.HELD_OUT, ((SourceScan.Hold) hold)::idsOf)));
+        draw.heldOut().ifPresent(hold -> bands.addAll(byClass(Side.HELD_OUT, ((SourceScan.Hold) hold)::idsOf, _ -> Double.POSITIVE_INFINITY)));
         return Optional.of(new WantedRows(
                 encoding.id().orElseThrow().column(),
                 classes,
                 Optional.of(ModelDefinition.HELD_OUT).filter(_ -> draw.split() == SourceScan.Split.BY_COLUMN),
+                encoding.sampleWeight(),
                 bands));
     }
 
-    /** One band for all classes that have the same range. */
-    private List<Band> byClass(Side side, IntFunction<IdRange> ranges) {
+    /** One band for all classes that have the same range, with the most places that any of them gives a row. */
+    private List<Band> byClass(Side side, IntFunction<IdRange> ranges, ToDoubleFunction<Integer> weightsOfAPlace) {
         return IntStream.range(0, pilots.length)
                 .boxed()
                 .collect(Collectors.groupingBy(ranges::apply))
@@ -120,7 +137,16 @@ public final class DrawById {
                                         .mapToDouble(label -> fittedRows[label])
                                         .sum()
                                 / encoding.rows(),
-                        side))
+                        side,
+                        0,
+                        inUnitsOfTheColumn(same.getValue().stream()
+                                .mapToDouble(weightsOfAPlace)
+                                .min()
+                                .orElseThrow())))
                 .toList();
+    }
+
+    private double inUnitsOfTheColumn(double weight) {
+        return Math.min(Double.MAX_VALUE, Math.scalb(ROOM_FOR_ROUNDING * weight, encoding.weightExponent()));
     }
 }

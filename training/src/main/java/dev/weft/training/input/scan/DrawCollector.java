@@ -1,5 +1,7 @@
 package dev.weft.training.input.scan;
 
+import dev.weft.training.encoding.RowHashes;
+import dev.weft.training.input.order.Window;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounter;
@@ -27,6 +29,7 @@ final class DrawCollector implements KeptCollector {
     private final SourceScan.Draw draw;
     private final DrawRules rules;
     private final Optional<DrawById> pilots;
+    private final boolean spreadsPortions;
     private final Optional<HeldOutUse> heldOut;
     private final SpoolPieceWriter drawn;
     private final SpoolPieceWriter hashes;
@@ -39,6 +42,7 @@ final class DrawCollector implements KeptCollector {
         this.heldOut = heldOut;
         rules = new DrawRules(draw);
         pilots = DrawById.of(draw.encoding());
+        spreadsPortions = draw.encoding().meanWeightOfDrawnIds().isPresent();
         total = DrawResult.none(draw, draw.examples().keyCounters());
         keys = total.keys();
         drawn = shelves.open(Shelves.Shelf.ROWS, Math.max(1, draw.examples().slots()));
@@ -107,7 +111,7 @@ final class DrawCollector implements KeptCollector {
         private int count(DrawnPage page, int at, boolean held) {
             Lot lot = page.lots()[at];
             int portions = rules.portionsOf(lot);
-            long times = pilots.isPresent() ? pilots.get().timesOf(lot.label(), page.places()[at]) : 1;
+            long times = pilots.isPresent() ? pilots.get().timesOf(lot, page.places()[at]) : 1;
             own.counts().addRows(lot, portions, held ? 0 : times, held ? times : 0);
             if (lot.side() == Lot.Side.HELD_OUT) {
                 own.heldOut()[lot.label()] += times;
@@ -154,6 +158,10 @@ final class DrawCollector implements KeptCollector {
                 if (lot.side() != Lot.Side.HELD_OUT) {
                     ofCandidates[count++] = page.usable()[at];
                 }
+                if (spreadsPortions && !held[at]) {
+                    spoolPortions(page, at);
+                    continue;
+                }
                 int slot = held[at] ? -1 : rules.slotOf(lot, page.places()[at]);
                 if (slot >= 0) {
                     payload.clear();
@@ -162,6 +170,28 @@ final class DrawCollector implements KeptCollector {
                 }
             }
             reader.examples.countKeys(page.rows(), ofCandidates, count, keys);
+        }
+
+        /** No dealer comes after a draw by ids, so a row's portions go to their segments here. */
+        private void spoolPortions(DrawnPage page, int at) {
+            Lot lot = page.lots()[at];
+            Window window = rules.windowOf(lot);
+            int portions = rules.portionsOf(lot);
+            int segments = window.shuffle().segments();
+            payload.clear();
+            for (int portion = 0; portion < Math.min(portions, segments); portion++) {
+                int slot = window.slotOfPortion(page.places()[at], portion);
+                if (slot < window.size()) {
+                    if (payload.size() == 0) {
+                        reader.examples.write(rules.examples.payload(), page.rows(), page.usable()[at], payload);
+                    }
+                    laneRows.add(
+                            rules.examples.firstSlotOf(rules.stratumOf(lot)) + slot,
+                            RowHashes.ofCopy(page.contents()[at], portion),
+                            Math.ceilDiv(portions - portion, segments),
+                            payload);
+                }
+            }
         }
 
         @Override

@@ -92,6 +92,12 @@ public record DrawCounts(
         Arrays.setAll(sums, at -> sums[at] + more[at]);
     }
 
+    /** Of the training rows, without their classes' weights. There must be a column of weights. */
+    public double meanOwnWeight() {
+        return Arrays.stream(ownWeights).mapToDouble(ExactSum::value).sum()
+                / (double) Arrays.stream(rows).sum();
+    }
+
     /** By class, the sum of the training rows' weights, with their class's. */
     public double[] weights(Encoding encoding) {
         double[] ofClasses = classWeightsOf(encoding);

@@ -41,7 +41,7 @@ public interface SourceEngine {
         return SourceWay.WHOLE;
     }
 
-    /** The rows of the table that the id of the task's {@link WantedRows} comes from, or 0 unless choosing among them spares a large join or grouping. */
+    /** The rows of the table that the id of the task's {@link WantedRows} comes from, or 0 unless it has their weights, and choosing among them spares a large join or grouping. */
     default long rowsBeforeJoins(FrozenQuery source, SourceScan.Task task) {
         return 0;
     }

@@ -38,6 +38,8 @@ record SourceFigures(long[] rows, long[] examples, double[] weights, Portions po
             Arrays.setAll(
                     rows, at -> Math.round(trained * classes.fitted().get(at).rows()));
             Arrays.setAll(weights, at -> weights[at] * classes.fitted().get(at).meanWeight());
+        } else {
+            weights[0] *= encoding.meanWeightOfDrawnIds().orElse(1.0);
         }
         double[] sums = IntStream.range(0, rows.length)
                 .mapToDouble(at -> weights[at] * rows[at])

@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import java.util.stream.Stream;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.training.encoding.Encoding;
@@ -23,7 +24,6 @@ import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.StatementDrawings;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -82,18 +82,22 @@ final class SourceFitter {
         } catch (FeedException.SharedIds _) {
             // No sample of these ids is like the whole.
         }
+        return fittedToAllRows(false);
+    }
+
+    private Supplier<Fitted> fittedToAllRows(boolean drawnById) {
         lastStart = node.clock().nanos();
         try (SurveyResult whole = surveyed(Optional.empty())) {
-            return fitted(whole.profile(), Optional.empty());
+            return fitted(whole.profile(), Optional.empty(), drawnById, secondsOfLastScan());
         }
     }
 
-    /** A few rows may have most of a column of weights, and a sample would miss them. */
     private int firstSampleBits() {
         boolean mayBeLarge = source.attached().isPresent() || bitsFor(engine.storedRows(source)) >= SAMPLE_BITS_MIN;
-        return roles.id() >= 0 && roles.weight() < 0 && mayBeLarge
+        return roles.id() >= 0 && mayBeLarge
                 ? bitsFor(engine.rowsBeforeJoins(
-                        marked.orElse(source), survey(Optional.of(WantedRows.with(id(), IdRange.sample(0))))))
+                        marked.orElse(source),
+                        surveyOf(Optional.empty(), List.of(WantedRows.Band.of(IdRange.sample(0))))))
                 : 0;
     }
 
@@ -116,33 +120,53 @@ final class SourceFitter {
             }
             rows = profile.rows();
             if (rows >= IdRange.SAMPLE_ROWS / SAMPLE_SHORTFALL_MAX) {
-                return Optional.of(fitted(profile, Optional.of(ids)));
+                double seconds = secondsOfLastScan();
+                return Optional.of(
+                        lookBeyond(profile, ids)
+                                ? fitted(profile, Optional.of(ids), true, seconds)
+                                : () -> fittedToAllRows(true).get());
             }
         }
         return fittedToSample(bitsFor(rows * ids.oneIn()));
     }
 
-    /** Looks for the rows of classes that the sample lacks. Usually the id's table shows that there are none, and nothing else is read. */
-    private void findOtherClasses(SplitProfile profile) {
+    /**
+     * Adds the classes that a sample lacks, and returns whether it misses no heavy rows that matter. Usually the id's table shows that there are
+     * neither, and nothing else is read.
+     */
+    private boolean lookBeyond(SplitProfile sample, IdRange ids) {
         Optional<PredictionTarget.Classes> found =
-                profile.classes().filter(classes -> !(classes.type().equals("boolean") && classes.width() == 2));
-        if (found.isPresent()) {
-            var others =
-                    new WantedRows.Band(IdRange.sample(0), Set.of(WantedRows.OTHER_CLASS), 0, WantedRows.Side.BOTH);
-            try (SurveyResult rest =
-                    surveyed(Optional.of(new WantedRows(id(), found, Optional.empty(), List.of(others))))) {
-                profile.addClassesOf(rest.profile());
-            }
+                sample.classes().filter(classes -> !(classes.type().equals("boolean") && classes.width() == 2));
+        List<WantedRows.Band> bands = Stream.of(
+                        found.map(_ -> WantedRows.Band.ofOtherClasses()),
+                        sample.meanWeight().map(WantedRows.Band::ofHeavyRows))
+                .flatMap(Optional::stream)
+                .toList();
+        if (bands.isEmpty()) {
+            return true;
+        }
+        try (SurveyResult rest = surveyed(surveyOf(found, bands).sample())) {
+            found.ifPresent(_ -> sample.addClassesOf(rest.profile()));
+            return sample.meanWeight().isEmpty() || sample.weighsLikeItsSource(rest.profile(), ids.oneIn());
         }
     }
 
-    private Supplier<Fitted> fitted(SplitProfile profile, Optional<IdRange> sample) {
-        double seconds = (node.clock().nanos() - lastStart) / 1e9 - SamplingCosts.SECONDS_OF_A_COLD_START;
+    private SourceScan.Survey surveyOf(Optional<PredictionTarget.Classes> classes, List<WantedRows.Band> bands) {
+        Optional<String> weight = roles.weight() < 0
+                ? Optional.empty()
+                : Optional.of(roles.columns().get(roles.weight()).name());
+        return survey(Optional.of(new WantedRows(id(), classes, Optional.empty(), weight, bands)));
+    }
+
+    private double secondsOfLastScan() {
+        return (node.clock().nanos() - lastStart) / 1e9 - SamplingCosts.SECONDS_OF_A_COLD_START;
+    }
+
+    private Supplier<Fitted> fitted(SplitProfile profile, Optional<IdRange> sample, boolean drawnById, double seconds) {
         int cores = node.membership().alive().stream()
                 .filter(Member::takesWork)
                 .mapToInt(Member::cores)
                 .sum();
-        sample.ifPresent(_ -> findOtherClasses(profile));
         long oneIn = sample.map(IdRange::oneIn).orElse(1L);
         profile.standFor(oneIn);
         var fitter = new EncodingFitter(
@@ -158,10 +182,10 @@ final class SourceFitter {
                 holdout.map(share -> profile.alike().split(found, share)).orElse(found);
         RowCounts leftOut = profile.leftOut().counts();
         var fitted = new Fitted(
-                sample.isEmpty()
+                !drawnById
                         ? split
                         : split.drawnById(new Encoding.IdSample(
-                                oneIn, profile.rowsOfClasses(oneIn), (double) leftOut.rows() / profile.rows())),
+                                oneIn, profile.rowsOfClasses(oneIn), (double) leftOut.rows() / profile.rows(), profile.meanWeight())),
                 leftOut.times(oneIn),
                 Math.max(0, seconds) * cores);
         return () -> fitted;

@@ -172,7 +172,16 @@ final class SourceSampler {
             DrawResult result = pass.result();
             DrawCounts found = result.counts();
             Portions portions = portionsFor(result.candidates());
-            if (!portions.agreeWith(drawn.portions(), result.candidates().heaviest())) {
+            Optional<Double> fittedWeight = spec.encoding().meanWeightOfDrawnIds();
+            if (fittedWeight.isPresent() && found.meanOwnWeight() < fittedWeight.get() / SHRINKING_MAX) {
+                throw new FeedException(
+                        "The model's weights have become too small for the sample of ids by which it is drawn; mend them, or REFIT the model");
+            }
+            // A draw before the joins may not have seen the heaviest row.
+            float heaviest = fittedWeight.isPresent()
+                    ? Float.MAX_VALUE
+                    : result.candidates().heaviest();
+            if (!portions.agreeWith(drawn.portions(), heaviest)) {
                 LOG.info("Sampling again: the source's weights are far from what was expected");
                 figures = SourceFigures.of(found, spec.encoding(), portions).inPortions(portions);
                 counted = false;

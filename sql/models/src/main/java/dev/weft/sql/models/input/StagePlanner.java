@@ -42,8 +42,9 @@ record StagePlanner(Outline outline, double heldBytes, double heldBytesMax, int 
     static final int FIXED_BUCKETS = Integer.getInteger("weft.stage-buckets", -1);
 
     /** The rows of the id's table, if choosing among them first would spare a large join or grouping. It goes by no bytes, since it decides a model's bits. */
-    static long rowsBeforeJoins(Outline outline) {
+    static long rowsBeforeJoins(Outline outline, WantedRows wanted) {
         return (long) outline.choices().stream()
+                .filter(choice -> wanted.canBeChosenBy(knownTo(choice, wanted)))
                 .filter(choice -> choice.grouped()
                         || outline.links().stream()
                                 .anyMatch(link -> link.from() == choice.branch()
@@ -59,6 +60,10 @@ record StagePlanner(Outline outline, double heldBytes, double heldBytesMax, int 
                 .orElse(0);
     }
 
+    private static List<String> knownTo(Choice choice, WantedRows wanted) {
+        return choice.known().stream().map(wanted.columns()::get).toList();
+    }
+
     /** What no estimate changes. */
     static String digestOf(Outline outline) {
         return Drawings.nameOf(
@@ -72,7 +77,7 @@ record StagePlanner(Outline outline, double heldBytes, double heldBytesMax, int 
     /** Chooses rows of the id's table, and then takes from each other large table the rows that these join. */
     Optional<SourceStages> drawingFirst(WantedRows wanted) {
         ToDoubleFunction<Choice> share = choice ->
-                wanted.share(choice.known().stream().map(wanted.columns()::get).toList());
+                wanted.share(knownTo(choice, wanted));
         return positionOfLeast(
                         outline.choices(),
                         Comparator.comparingDouble(share)
