@@ -109,7 +109,7 @@ public final class Redefinition implements AutoCloseable {
                         source,
                         wide,
                         // Attached rows may be gone by now. That a widening keeps predictions depends on no rows.
-                        widened -> predictsAsLatest(widened, source).orElse(true)),
+                        widened -> predictsAsLatest(widened, source, Optional.empty()).orElse(true)),
                 UnaryOperator.identity());
     }
 
@@ -124,6 +124,7 @@ public final class Redefinition implements AutoCloseable {
             Refit refit,
             UnaryOperator<Model> refitted,
             FrozenQuery source,
+            PredictionCheck.Drawn drawn,
             Validator validator,
             Predicate<TrainingRecipe> drawsAgain,
             UnaryOperator<Transaction.Builder> rider) {
@@ -150,7 +151,7 @@ public final class Redefinition implements AutoCloseable {
                         source,
                         refitted.apply(seen),
                         next -> refit.keepsPredictions()
-                                && predictsAsLatest(next, source).orElse(false)),
+                                && predictsAsLatest(next, source, Optional.of(drawn)).orElse(false)),
                 rider);
     }
 
@@ -177,11 +178,12 @@ public final class Redefinition implements AutoCloseable {
         }
     }
 
-    private Optional<Boolean> predictsAsLatest(Scorers.Subject next, FrozenQuery source) {
+    private Optional<Boolean> predictsAsLatest(Scorers.Subject next, FrozenQuery source, Optional<PredictionCheck.Drawn> drawn) {
         return predictions.agree(
                 Scorers.Subject.of(snapshot(), seen, latest()),
                 next,
                 source.running(next.model().definition().wholeSource()),
+ drawn,
                 lease());
     }
 

@@ -3,6 +3,7 @@ package dev.weft.acceptance.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
@@ -135,6 +136,25 @@ final class StagedSourcesTest {
             assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("too small for");
             sql.execute("ALTER MODEL m REFIT");
             sql.execute("TRAIN MODEL m TO VERSION 1");
+        }
+    }
+
+    @Test
+    void aRefitChecksItsPredictionsOnTheRowsThatItsFitHasDrawn() {
+        for (String model : List.of(NATURAL, NATURAL.replace("'day > 100'", "0.2"))) {
+            List<List<Object>> results = new ArrayList<>();
+            int before = 0;
+            for (LocalCluster cluster : List.of(whole, staged)) {
+                try (Sql sql = cluster.connect()) {
+                    create(sql, model);
+                    sql.execute("TRAIN MODEL m TO VERSION 0");
+                    sql.execute("ALTER MODEL m PUBLISH VERSION 0");
+                    before = cluster.node(0).log().length();
+                    results.addAll(sql.rows("ALTER MODEL m REFIT"));
+                }
+            }
+            assertThat(results.getLast()).isEqualTo(results.getFirst()).contains(true);
+            assertThat(staged.node(0).log().substring(before)).containsOnlyOnce("Reading a source in");
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.weft.training.input.holdout;
 
+import dev.weft.training.input.scan.WantedRows;
+import dev.weft.training.source.StatementDrawings;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
@@ -48,19 +50,22 @@ public record PredictionCheck(ScanRunner scans, Store store, Scorers scorers, So
     /** Where values are rounded, a few rows move far by chance, so the mean is bounded instead. */
     private static final double MEAN_GAP_OF_8_BITS_MAX = 0.03;
 
+    /** What a fit has drawn from a query. If that has the rows to compare, no table is read again. */
+    public record Drawn(FrozenQuery query, StatementDrawings stages) {}
+
     /**
      * Whether two versions predict alike, but for rounding. It is not known if the source can no longer be read.
      *
      * @param rows have the features of both
      */
-    public Optional<Boolean> agree(Scorers.Subject before, Scorers.Subject after, FrozenQuery rows, Lease lease) {
+    public Optional<Boolean> agree(Scorers.Subject before, Scorers.Subject after, FrozenQuery rows, Optional<Drawn> drawn, Lease lease) {
         if (after.model().program().scoring(after.version().number(), 1).isEmpty()) {
             return Optional.of(true);
         }
         for (int attempt = 1; ; attempt++) {
             try {
                 return Optional.of(areSmall(
-                        gaps(scorers.of(before), scorers.of(after), rows, lease),
+                        gaps(scorers.of(before), scorers.of(after), rows, drawn, lease),
                         after.model().options().precision()));
             } catch (FeedException | EncodingException | ModelException e) {
                 LOG.warn(
@@ -84,19 +89,28 @@ public record PredictionCheck(ScanRunner scans, Store store, Scorers scorers, So
                 };
     }
 
-    private DoubleSummaryStatistics gaps(Scorer before, Scorer after, FrozenQuery source, Lease lease) {
+    private DoubleSummaryStatistics gaps(
+            Scorer before, Scorer after, FrozenQuery whole, Optional<Drawn> drawn, Lease lease) {
         Encoding encoding = after.encoding();
-        List<SourceColumn> all = sourceEngine.columns(source);
-        List<SourceColumn> columns = encoding.columns().stream()
-                .map(name -> all.get(SourceColumn.positionOf(name, all)))
-                .toList();
+        Optional<WantedRows> fitted = DrawById.of(encoding).map(DrawById::fittedRows);
+        Optional<ScanRunner> ofFit = drawn.map(kept -> scans.keepingIn(kept.stages(), ""));
+        Optional<SourceScan.Task> survey = ofFit.stream()
+                .flatMap(runner -> runner.begun().stream())
+                .filter(task -> task.sample().equals(fitted) && task.columns().containsAll(encoding.columns()))
+                .findFirst();
+        FrozenQuery source = survey.flatMap(_ -> drawn).map(Drawn::query).orElse(whole);
         var sample = new SourceScan.Sample(
-                encoding.columns(),
+                survey.map(SourceScan.Task::columns).orElse(encoding.columns()),
                 gainedValues(before.encoding(), encoding),
                 Math.clamp(VECTOR_BYTES_MAX / Math.max(1, encoding.vectorBytes()), 1, ROWS),
-                DrawById.of(encoding).map(DrawById::fittedRows));
+                fitted,
+                survey.map(SourceScan.Task::encodesFewRows).orElse(true));
+        List<SourceColumn> all = sourceEngine.columns(source);
+        List<SourceColumn> columns = sample.columns().stream()
+                .map(name -> all.get(SourceColumn.positionOf(name, all)))
+                .toList();
         List<FileRef> files;
-        try (ScanResult scan = scans.run(source, sample)) {
+        try (ScanResult scan = survey.flatMap(_ -> ofFit).orElse(scans).run(source, sample)) {
             files = scan.sealLowest(sample, lease);
         }
         var gaps = new DoubleSummaryStatistics();

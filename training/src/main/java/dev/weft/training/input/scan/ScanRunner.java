@@ -68,7 +68,7 @@ public final class ScanRunner {
         this.folder = folder;
     }
 
-    /** A runner whose pieces stay under names that begin with the folder, until the caller drops them. Its tasks need a {@link KeptCollector}, but for a survey, of which only the stages are kept. */
+    /** A runner whose pieces stay under names that begin with the folder, until the caller drops them. Its tasks need a {@link KeptCollector}, but for a survey or a sample, of which only the stages are kept. */
     public ScanRunner keepingIn(Drawings kept, String under) {
         return new ScanRunner(shared, kept, under);
     }
@@ -156,7 +156,7 @@ public final class ScanRunner {
             ScanPlan plan,
             Supplier<ScanPlan> ready,
             Optional<KeptPieces> kept) {
-        return kept.filter(_ -> plan.cut().parts() > 1 && !(task instanceof SourceScan.Survey))
+        return kept.filter(_ -> plan.cut().parts() > 1 && !(task instanceof SourceScan.Survey || task instanceof SourceScan.Sample))
                 .map(pieces -> inPieces(source, task, plan.units(), ready, pieces))
                 .orElseGet(() -> read(source, task, ready.get().queriesOf(0, plan.units())));
     }

@@ -109,6 +109,16 @@ public record SourceScan(String id, String gateway, Task task) {
                             Stream.of(ModelDefinition.HELD_OUT).filter(_ -> marked))
                     .toList();
         }
+
+        @Override
+        public Object identity() {
+            return identityOfStages(this);
+        }
+    }
+
+    /** Of a survey and of a sample only the stages are kept, so either can go on from the other's. */
+    private static Object identityOfStages(Task task) {
+        return List.of(task.columns(), task.sample(), task.encodesFewRows());
     }
 
     /** Which rows of a query are held out, unless a share decides that. */
@@ -270,12 +280,11 @@ public record SourceScan(String id, String gateway, Task task) {
      *
      * @param wanted by column, the categories and terms whose rows come before all others
      */
-    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows, Optional<WantedRows> sample)
+    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows, Optional<WantedRows> sample, boolean encodesFewRows)
             implements Lowest, Task {
-
         @Override
-        public boolean encodesFewRows() {
-            return true;
+        public Object identity() {
+            return identityOfStages(this);
         }
     }
 

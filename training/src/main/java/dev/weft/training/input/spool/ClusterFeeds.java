@@ -102,9 +102,9 @@ public final class ClusterFeeds implements Feeds {
 
     @Override
     public Fitted fit(
-            FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout) {
+            FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout, StatementDrawings drawn) {
         return persistently(
-                () -> new SourceFitter(node, scans, sourceEngine, source, marked.map(source::running), options, holdout)
+                () -> new SourceFitter(node, scans, sourceEngine, source, marked.map(source::running), options, holdout, drawn)
                         .fit());
     }
 

@@ -47,6 +47,7 @@ final class SourceFitter {
     private final Optional<FrozenQuery> marked;
     private final EncodingOptions options;
     private final Optional<Holdout> holdout;
+    private final StatementDrawings ofSample;
     private final ColumnRoles roles;
     private long lastStart;
 
@@ -57,7 +58,8 @@ final class SourceFitter {
             FrozenQuery source,
             Optional<FrozenQuery> marked,
             EncodingOptions options,
-            Optional<Holdout> holdout) {
+            Optional<Holdout> holdout,
+ StatementDrawings ofSample) {
         this.node = node;
         this.scans = scans;
         this.engine = engine;
@@ -65,6 +67,7 @@ final class SourceFitter {
         this.marked = marked;
         this.options = options;
         this.holdout = holdout;
+        this.ofSample = ofSample;
         roles = ColumnRoles.assign(engine.columns(source), options);
     }
 
@@ -87,7 +90,7 @@ final class SourceFitter {
 
     private Supplier<Fitted> fittedToAllRows(boolean drawnById) {
         lastStart = node.clock().nanos();
-        try (SurveyResult whole = surveyed(Optional.empty())) {
+        try (SurveyResult whole = surveyed(scans, survey(Optional.empty()))) {
             return fitted(whole.profile(), Optional.empty(), drawnById, secondsOfLastScan());
         }
     }
@@ -112,7 +115,9 @@ final class SourceFitter {
         IdRange ids = IdRange.sample(bits);
         long rows;
         lastStart = node.clock().nanos();
-        try (SurveyResult sample = surveyed(Optional.of(WantedRows.with(id(), ids)))) {
+        // The stages of an earlier sample would spoil the timing, from which jobs are forecast.
+        scans.keepingIn(ofSample, "").forget();
+        try (SurveyResult sample = keptIn(ofSample, survey(Optional.of(WantedRows.with(id(), ids))))) {
             SplitProfile profile = sample.profile();
             // The copies of a row without an id have sides of their own, which only a count of all rows can tell.
             if (!profile.hasFewRowsForAnId() || (holdout.isPresent() && profile.hasNullIds())) {
@@ -145,7 +150,8 @@ final class SourceFitter {
         if (bands.isEmpty()) {
             return true;
         }
-        try (SurveyResult rest = surveyed(surveyOf(found, bands).sample())) {
+        try (var drawn = new StatementDrawings(0);
+ SurveyResult rest = keptIn(drawn, surveyOf(found, bands))) {
             found.ifPresent(_ -> sample.addClassesOf(rest.profile()));
             return sample.meanWeight().isEmpty() || sample.weighsLikeItsSource(rest.profile(), ids.oneIn());
         }
@@ -175,7 +181,7 @@ final class SourceFitter {
                 (column, limit) -> engine.commonValues(source, roles, holdout, sample, column, limit));
         Optional<EncodingOptions> others = fitter.optionsForAnotherScan();
         if (others.isPresent()) {
-            return new SourceFitter(node, scans, engine, source, marked, others.get(), holdout)::fit;
+            return new SourceFitter(node, scans, engine, source, marked, others.get(), holdout, ofSample)::fit;
         }
         Encoding found = fitter.encoding(engine.storedRows(source));
         Encoding split =
@@ -192,18 +198,13 @@ final class SourceFitter {
     }
 
     /** A sample's work is nearly all in its stages, which are kept. */
-    private SurveyResult surveyed(Optional<WantedRows> sample) {
-        if (sample.isEmpty()) {
-            return surveyed(scans, sample);
-        }
-        try (var drawn = new StatementDrawings(0)) {
-            return drawn.persistently(() -> surveyed(scans.keepingIn(drawn, ""), sample));
-        }
+    private SurveyResult keptIn(StatementDrawings drawn, SourceScan.Survey task) {
+        return drawn.persistently(() -> surveyed(scans.keepingIn(drawn, ""), task));
     }
 
-    private SurveyResult surveyed(ScanRunner runner, Optional<WantedRows> sample) {
+    private SurveyResult surveyed(ScanRunner runner, SourceScan.Survey task) {
         var survey = new SurveyResult(roles);
-        try (ScanResult scan = runner.run(marked.orElse(source), survey(sample))) {
+        try (ScanResult scan = runner.run(marked.orElse(source), task)) {
             survey.gather(scan);
             return survey;
         } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.statement;
 
+import dev.weft.training.source.StatementDrawings;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -95,7 +96,8 @@ record ChangingStatements(
                 .map(Excerpt::text)
                 .or(seen.definition()::transform)
                 .filter(list -> !list.strip().equals("*"));
-        try (var change = new Redefinition(cluster, store, predictions, seen)) {
+        try (var change = new Redefinition(cluster, store, predictions, seen);
+ var drawn = new StatementDrawings(0)) {
             Map<String, Object> options = new HashMap<>(refit.options());
             UnaryOperator<Model> redefined =
                     model -> model.withDefinition(model.definition().refitted(query, transform, options));
@@ -106,12 +108,13 @@ record ChangingStatements(
             EncodingOptions encodingOptions = redefined.apply(seen).options().encoding();
             boolean trained = Versions.latest(change.snapshot(), seen).isPresent();
             List<String> retyped = trained ? alteredByTypes(change.snapshot(), seen, frozen.running(query)) : List.of();
+            Optional<SourceQuery> marked = redefined.apply(seen).definition().markedSource();
             Feeds.Fitted fitted = fit(
                     frozen,
-                    redefined.apply(seen).definition().markedSource(),
+                    marked,
                     encodingOptions,
                     old,
-                    trained ? Holdout.of(old) : seen.options().holdout());
+                    trained ? Holdout.of(old) : seen.options().holdout(), drawn);
             ModelDefinition definition = redefined.apply(seen).definition();
             QueryComparison.Outcome ofQuery = trained
                     ? compared(change.snapshot(), seen, old, definition, frozen)
@@ -170,6 +173,7 @@ record ChangingStatements(
                             merged,
                             model -> calibrated.apply(model).fittedAs(encoding, inputs),
                             source,
+                            new PredictionCheck.Drawn(marked.map(frozen::running).orElse(frozen), drawn),
                             validator,
                             judged -> readsOtherwise
                                     && new Derivations(sources.engine().queries(), judged.source())
@@ -278,8 +282,8 @@ record ChangingStatements(
             Optional<SourceQuery> marked,
             EncodingOptions options,
             Encoding old,
-            Optional<Holdout> holdout) {
-        Feeds.Fitted fitted = sources.feeds().fit(source, marked, options, holdout);
+            Optional<Holdout> holdout, StatementDrawings drawn) {
+        Feeds.Fitted fitted = sources.feeds().fit(source, marked, options, holdout, drawn);
         List<String> embedded = fitted.encoding().embedded().stream()
                 .map(Feature::column)
                 .filter(column -> options.inputs().embed().stream().anyMatch(ColumnSpelling.matching(column))
@@ -289,7 +293,7 @@ record ChangingStatements(
                 .toList();
         return embedded.size() == fitted.encoding().embedded().size()
                 ? fitted
-                : sources.feeds().fit(source, marked, options.embeddingOnly(embedded, fitted.encoding()), holdout);
+                : sources.feeds().fit(source, marked, options.embeddingOnly(embedded, fitted.encoding()), holdout, drawn);
     }
 
     List<List<Object>> promote(ModelStatement.PromoteModel promote, Command.Context context) {

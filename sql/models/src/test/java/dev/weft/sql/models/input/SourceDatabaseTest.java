@@ -61,7 +61,7 @@ final class SourceDatabaseTest {
         String tables = Json.write(new FrozenTables(Map.of(), Map.of(), 1000, List.of()));
         return database.cut(
                 new FrozenQuery(TODAYS.query(), tables, List.of(), List.of(), 0),
-                new SourceScan.Sample(List.of("k"), Map.of(), 1, Optional.empty()),
+                new SourceScan.Sample(List.of("k"), Map.of(), 1, Optional.empty(), true),
                 wanted);
     }
 
