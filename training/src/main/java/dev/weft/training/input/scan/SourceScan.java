@@ -76,9 +76,9 @@ public record SourceScan(String id, String gateway, Task task) {
     /**
      * Sets rows aside for another task, in one of its {@link SourceStages}.
      *
-     * @param keys a {@link KeyFilter}
+     * @param keys the parts of a {@link KeyFilter}
      */
-    public record Stage(Task of, int slots, Optional<FileRef> keys) implements Task {
+    public record Stage(Task of, int slots, Optional<List<FileRef>> keys) implements Task {
         @Override
         public List<String> columns() {
             return of.columns();

@@ -7,14 +7,13 @@ import dev.weft.store.FileWriter;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.SourceColumn;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 
 /** Holds a node's part of a {@link SourceScan.Stage}. The engine hands it chunks of bytes, since only that knows the tables' types. */
 final class StageCollector implements ScanCollector {
     /** All pieces of a stage use one filter. */
-    private static final Cache<FileRef, KeyFilter> FILTERS = CacheBuilder.newBuilder()
+    private static final Cache<List<FileRef>, KeyFilter> FILTERS = CacheBuilder.newBuilder()
             .maximumSize(4)
             .expireAfterAccess(Store.CACHED_WHEN_IDLE)
             .softValues()
@@ -32,14 +31,12 @@ final class StageCollector implements ScanCollector {
     }
 
     synchronized Optional<KeyFilter> keys() {
-        keys = keys.or(() -> stage.keys().map(file -> FILTERS.asMap().computeIfAbsent(file, this::read)));
+        keys = keys.or(() -> stage.keys().map(parts -> FILTERS.asMap().computeIfAbsent(parts, this::read)));
         return keys;
     }
 
-    private KeyFilter read(FileRef file) {
-        byte[] bytes = new byte[Math.toIntExact(file.size())];
-        StageSlot.read(store, file, 0, ByteBuffer.wrap(bytes));
-        return new KeyFilter(bytes);
+    private KeyFilter read(List<FileRef> parts) {
+        return new KeyFilter(parts, (part, into) -> StageSlot.read(store, part, 0, into));
     }
 
     void add(int slot, byte[] chunk) {

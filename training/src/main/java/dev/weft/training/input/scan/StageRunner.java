@@ -1,5 +1,7 @@
 package dev.weft.training.input.scan;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -30,7 +32,7 @@ import java.util.function.Supplier;
 record StageRunner(
         ClusterNode node, Store store, SourceEngine engine, FrozenQuery source, SourceScan.Task task, Lease lease) {
     private static final Logger LOG = Logger.get(StageRunner.class);
-    private static final int FILES_READ_AT_ONCE = 32;
+    private static final int FILES_AT_ONCE = 32;
 
     /** The share of what a query may hold that a filter may take on each node. */
     private static final double MEMORY_OF_A_FILTER = 0.25;
@@ -100,11 +102,17 @@ record StageRunner(
     }
 
     /** Any filter of the same keys will do, so none is kept: a row that passes by mistake finds no partner. */
-    private FileRef filterOf(Slot notes) {
-        long nodes = Math.max(1, node.membership().alive().size());
+    private List<FileRef> filterOf(Slot notes) {
+        int nodes = Math.max(1, node.membership().alive().size());
         var keys = new KeyFilter(notes.bytes() / Long.BYTES, MEMORY_OF_A_FILTER * engine.heldBytesMax() / nodes);
         notes.forEachChunk(keys::addAll);
-        return store.write(lease, CopyPlacement.upTo(3), keys.toBytes()).ref();
+        List<ByteBuffer> parts = keys.toParts(nodes);
+        var files = new FileRef[parts.size()];
+        int series = ThreadLocalRandom.current().nextInt();
+        for (List<Integer> some : Lists.partition(IntStream.range(0, files.length).boxed().toList(), FILES_AT_ONCE)) {
+            FanOut.run(some, part -> files[part] = store.write(lease, CopyPlacement.upTo(3).inTurn(series, part), parts.get(part)).ref());
+        }
+        return List.of(files);
     }
 
     /** One slot in all files of a stage. */
@@ -126,7 +134,7 @@ record StageRunner(
 
         private void forEachFile(Consumer<StageSlot> consumer) {
             Runnable progress = ProgressWatch.signOfProgress();
-            for (List<FileRef> some : Lists.partition(files, FILES_READ_AT_ONCE)) {
+            for (List<FileRef> some : Lists.partition(files, FILES_AT_ONCE)) {
                 FanOut.run(some, file -> consumer.accept(new StageSlot(store, file, number)));
                 progress.run();
             }

@@ -125,7 +125,7 @@ public final class StageFunction extends TableFunction<StageFunction.Handle> {
         };
     }
 
-    /** All nodes fetch a stage's filter from the same few at once, and lookups must get their turns meanwhile. */
+    /** All nodes fetch a stage's filter at once, and lookups must get their turns meanwhile. */
     private StageLane open(SourceScan scan) {
         if (scan.task() instanceof SourceScan.Stage stage && stage.keys().isPresent()) {
             LongWait.announce();
