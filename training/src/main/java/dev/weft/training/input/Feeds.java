@@ -59,10 +59,16 @@ public interface Feeds {
      * @param holdout the features are not fitted to the ids that this takes
      * @param drawn gets the stages of the sample, if it is fitted to one
      */
-    Fitted fit(FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout, StatementDrawings drawn);
+    Fitted fit(
+            FrozenQuery source,
+            Optional<SourceQuery> marked,
+            EncodingOptions options,
+            Optional<Holdout> holdout,
+            StatementDrawings drawn);
 
     /** A fit that keeps nothing. */
-    default Fitted fit(FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout) {
+    default Fitted fit(
+            FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout) {
         try (var drawn = new StatementDrawings(0)) {
             return fit(source, marked, options, holdout, drawn);
         }

@@ -109,7 +109,8 @@ public final class Redefinition implements AutoCloseable {
                         source,
                         wide,
                         // Attached rows may be gone by now. That a widening keeps predictions depends on no rows.
-                        widened -> predictsAsLatest(widened, source, Optional.empty()).orElse(true)),
+                        widened -> predictsAsLatest(widened, source, Optional.empty())
+                                .orElse(true)),
                 UnaryOperator.identity());
     }
 
@@ -151,7 +152,8 @@ public final class Redefinition implements AutoCloseable {
                         source,
                         refitted.apply(seen),
                         next -> refit.keepsPredictions()
-                                && predictsAsLatest(next, source, Optional.of(drawn)).orElse(false)),
+                                && predictsAsLatest(next, source, Optional.of(drawn))
+                                        .orElse(false)),
                 rider);
     }
 
@@ -178,12 +180,13 @@ public final class Redefinition implements AutoCloseable {
         }
     }
 
-    private Optional<Boolean> predictsAsLatest(Scorers.Subject next, FrozenQuery source, Optional<PredictionCheck.Drawn> drawn) {
+    private Optional<Boolean> predictsAsLatest(
+            Scorers.Subject next, FrozenQuery source, Optional<PredictionCheck.Drawn> drawn) {
         return predictions.agree(
                 Scorers.Subject.of(snapshot(), seen, latest()),
                 next,
                 source.running(next.model().definition().wholeSource()),
- drawn,
+                drawn,
                 lease());
     }
 

@@ -63,10 +63,11 @@ final class RandomJoins {
             "1e-30 * IF(x < -0.99, 16, 1 + day % 3)",
             "1 / (1.0001 - x)"
         };
-        return any("", ", class_weights = 'balanced'") + ", sample_weight = 'w'"
+        return any("", ", class_weights = MAP(ARRAY[true], ARRAY[5])") + ", sample_weight = 'w'"
                 + model(number)
                         .replace("embed = ARRAY['id']", "id = 'id'")
-                        .replaceFirst("id, day, x, t", "id, %s AS w, day, x, t".formatted(weights[number % weights.length]));
+                        .replaceFirst(
+                                "id, day, x, t", "id, %s AS w, day, x, t".formatted(weights[number % weights.length]));
     }
 
     private String any(String... choices) {

@@ -3,10 +3,10 @@ package dev.weft.acceptance.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -147,8 +147,8 @@ final class StagedSourcesTest {
             for (LocalCluster cluster : List.of(whole, staged)) {
                 try (Sql sql = cluster.connect()) {
                     create(sql, model);
-                    sql.execute("TRAIN MODEL m TO VERSION 0");
-                    sql.execute("ALTER MODEL m PUBLISH VERSION 0");
+                    sql.execute("TRAIN MODEL m TO VERSION 6");
+                    sql.execute("ALTER MODEL m PUBLISH VERSION 6");
                     before = cluster.node(0).log().length();
                     results.addAll(sql.rows("ALTER MODEL m REFIT"));
                 }

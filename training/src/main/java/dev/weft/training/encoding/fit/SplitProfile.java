@@ -1,6 +1,5 @@
 package dev.weft.training.encoding.fit;
 
-import dev.weft.training.encoding.exact.ExactSum;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
 import dev.weft.training.encoding.Holdout;
@@ -8,6 +7,7 @@ import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.encoding.exact.ExactSum;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.weft.training.input.holdout;
 
-import dev.weft.training.input.scan.WantedRows;
-import dev.weft.training.source.StatementDrawings;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.ClusterException;
@@ -22,10 +20,12 @@ import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.input.scan.SourceScan;
+import dev.weft.training.input.scan.WantedRows;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.scoring.Scorer;
 import dev.weft.training.scoring.Scorers;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.StatementDrawings;
 import io.airlift.log.Logger;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -58,7 +58,8 @@ public record PredictionCheck(ScanRunner scans, Store store, Scorers scorers, So
      *
      * @param rows have the features of both
      */
-    public Optional<Boolean> agree(Scorers.Subject before, Scorers.Subject after, FrozenQuery rows, Optional<Drawn> drawn, Lease lease) {
+    public Optional<Boolean> agree(
+            Scorers.Subject before, Scorers.Subject after, FrozenQuery rows, Optional<Drawn> drawn, Lease lease) {
         if (after.model().program().scoring(after.version().number(), 1).isEmpty()) {
             return Optional.of(true);
         }

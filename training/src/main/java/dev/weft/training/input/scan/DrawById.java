@@ -1,6 +1,5 @@
 package dev.weft.training.input.scan;
 
-import java.util.function.ToDoubleFunction;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
 import dev.weft.training.encoding.PredictionTarget;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -114,7 +114,9 @@ public final class DrawById {
                     label -> ofStrata.get(examples.strata().of(label)),
                     label -> examples.portions().weightMax() / classWeights[label]));
         }
-        draw.heldOut().ifPresent(hold -> bands.addAll(byClass(Side.HELD_OUT, ((SourceScan.Hold) hold)::idsOf, _ -> Double.POSITIVE_INFINITY)));
+        draw.heldOut()
+                .ifPresent(hold -> bands.addAll(
+                        byClass(Side.HELD_OUT, ((SourceScan.Hold) hold)::idsOf, _ -> Double.POSITIVE_INFINITY)));
         return Optional.of(new WantedRows(
                 encoding.id().orElseThrow().column(),
                 classes,

@@ -1,14 +1,14 @@
 package dev.weft.training.input.scan;
 
-import dev.weft.training.encoding.RowHashes;
-import dev.weft.training.input.order.Window;
 import dev.weft.cluster.base.Json;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounter;
+import dev.weft.training.encoding.RowHashes;
 import dev.weft.training.encoding.RowPage;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.drift.DriftMeter;
 import dev.weft.training.encoding.exact.ExactSum;
+import dev.weft.training.input.order.Window;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

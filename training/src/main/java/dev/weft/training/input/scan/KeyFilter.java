@@ -1,12 +1,12 @@
 package dev.weft.training.input.scan;
 
-import java.util.function.BiConsumer;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.ArrayList;
-import java.util.List;
 import dev.weft.store.FileRef;
 import dev.weft.training.encoding.RowHashes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 
 /**
  * A Bloom filter of the hashes of some keys. Every row of the largest table is looked up, so all bits of a key are in one word, and
@@ -33,7 +33,8 @@ public final class KeyFilter {
         int first = ThreadLocalRandom.current().nextInt(parts.size());
         for (int turn = 0; turn < parts.size(); turn++) {
             int part = (first + turn) % parts.size();
-            ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(parts.get(part).size()));
+            ByteBuffer bytes =
+                    ByteBuffer.allocate(Math.toIntExact(parts.get(part).size()));
             reader.accept(parts.get(part), bytes);
             int start = Math.toIntExact(part * parts.getFirst().size() / Long.BYTES);
             bytes.clear().asLongBuffer().get(words, start, bytes.capacity() / Long.BYTES);

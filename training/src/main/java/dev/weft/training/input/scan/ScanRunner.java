@@ -156,7 +156,8 @@ public final class ScanRunner {
             ScanPlan plan,
             Supplier<ScanPlan> ready,
             Optional<KeptPieces> kept) {
-        return kept.filter(_ -> plan.cut().parts() > 1 && !(task instanceof SourceScan.Survey || task instanceof SourceScan.Sample))
+        return kept.filter(_ -> plan.cut().parts() > 1
+                        && !(task instanceof SourceScan.Survey || task instanceof SourceScan.Sample))
                 .map(pieces -> inPieces(source, task, plan.units(), ready, pieces))
                 .orElseGet(() -> read(source, task, ready.get().queriesOf(0, plan.units())));
     }

@@ -280,7 +280,12 @@ public record SourceScan(String id, String gateway, Task task) {
      *
      * @param wanted by column, the categories and terms whose rows come before all others
      */
-    public record Sample(List<String> columns, Map<String, Set<String>> wanted, int rows, Optional<WantedRows> sample, boolean encodesFewRows)
+    public record Sample(
+            List<String> columns,
+            Map<String, Set<String>> wanted,
+            int rows,
+            Optional<WantedRows> sample,
+            boolean encodesFewRows)
             implements Lowest, Task {
         @Override
         public Object identity() {

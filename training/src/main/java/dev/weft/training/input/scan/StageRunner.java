@@ -1,7 +1,5 @@
 package dev.weft.training.input.scan;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -19,10 +17,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Runs the {@link SourceStages} of one scan, one after another.
@@ -109,8 +109,13 @@ record StageRunner(
         List<ByteBuffer> parts = keys.toParts(nodes);
         var files = new FileRef[parts.size()];
         int series = ThreadLocalRandom.current().nextInt();
-        for (List<Integer> some : Lists.partition(IntStream.range(0, files.length).boxed().toList(), FILES_AT_ONCE)) {
-            FanOut.run(some, part -> files[part] = store.write(lease, CopyPlacement.upTo(3).inTurn(series, part), parts.get(part)).ref());
+        for (List<Integer> some :
+                Lists.partition(IntStream.range(0, files.length).boxed().toList(), FILES_AT_ONCE)) {
+            FanOut.run(
+                    some,
+                    part -> files[part] = store.write(
+                                    lease, CopyPlacement.upTo(3).inTurn(series, part), parts.get(part))
+                            .ref());
         }
         return List.of(files);
     }

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param weight the column of weights, if they matter to a band
  */
 public record WantedRows(
-        String id, Optional<PredictionTarget.Classes> label, Optional<String> condition, Optional<String> weight, List<Band> bands) {
+        String id,
+        Optional<PredictionTarget.Classes> label,
+        Optional<String> condition,
+        Optional<String> weight,
+        List<Band> bands) {
     /** Stands for the labels that are not among the classes. */
     public static final int OTHER_CLASS = -1;
 
@@ -169,7 +173,8 @@ public record WantedRows(
             if (weight < 0) {
                 return Double.POSITIVE_INFINITY;
             }
-            double own = page.column(weight).isNull(row) ? 1 : page.column(weight).number(row);
+            double own =
+                    page.column(weight).isNull(row) ? 1 : page.column(weight).number(row);
             return own >= 0 ? own : Double.POSITIVE_INFINITY;
         }
 

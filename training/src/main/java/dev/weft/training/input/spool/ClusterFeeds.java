@@ -102,10 +102,14 @@ public final class ClusterFeeds implements Feeds {
 
     @Override
     public Fitted fit(
-            FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout, StatementDrawings drawn) {
-        return persistently(
-                () -> new SourceFitter(node, scans, sourceEngine, source, marked.map(source::running), options, holdout, drawn)
-                        .fit());
+            FrozenQuery source,
+            Optional<SourceQuery> marked,
+            EncodingOptions options,
+            Optional<Holdout> holdout,
+            StatementDrawings drawn) {
+        return persistently(() -> new SourceFitter(
+                        node, scans, sourceEngine, source, marked.map(source::running), options, holdout, drawn)
+                .fit());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.weft.training.input.spool;
 
-import java.util.stream.Stream;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.membership.Member;
 import dev.weft.training.encoding.Encoding;
@@ -25,6 +24,7 @@ import dev.weft.training.source.StatementDrawings;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Fits an encoding to a source. Where that has large joins and its id comes from one table, a sample of the ids will do, and the model's
@@ -59,7 +59,7 @@ final class SourceFitter {
             Optional<FrozenQuery> marked,
             EncodingOptions options,
             Optional<Holdout> holdout,
- StatementDrawings ofSample) {
+            StatementDrawings ofSample) {
         this.node = node;
         this.scans = scans;
         this.engine = engine;
@@ -151,7 +151,7 @@ final class SourceFitter {
             return true;
         }
         try (var drawn = new StatementDrawings(0);
- SurveyResult rest = keptIn(drawn, surveyOf(found, bands))) {
+                SurveyResult rest = keptIn(drawn, surveyOf(found, bands))) {
             found.ifPresent(_ -> sample.addClassesOf(rest.profile()));
             return sample.meanWeight().isEmpty() || sample.weighsLikeItsSource(rest.profile(), ids.oneIn());
         }
@@ -191,7 +191,10 @@ final class SourceFitter {
                 !drawnById
                         ? split
                         : split.drawnById(new Encoding.IdSample(
-                                oneIn, profile.rowsOfClasses(oneIn), (double) leftOut.rows() / profile.rows(), profile.meanWeight())),
+                                oneIn,
+                                profile.rowsOfClasses(oneIn),
+                                (double) leftOut.rows() / profile.rows(),
+                                profile.meanWeight())),
                 leftOut.times(oneIn),
                 Math.max(0, seconds) * cores);
         return () -> fitted;

@@ -22,7 +22,8 @@ final class KeyFilterTest {
 
         List<ByteBuffer> parts = filter.toParts(nodes);
         List<FileRef> files = IntStream.range(0, parts.size())
-                .mapToObj(part -> new FileRef(new FileId(1, part), 0, parts.get(part).remaining(), 0, false))
+                .mapToObj(part ->
+                        new FileRef(new FileId(1, part), 0, parts.get(part).remaining(), 0, false))
                 .toList();
         var read = new KeyFilter(files, (file, into) -> into.put(parts.get(files.indexOf(file))));
 

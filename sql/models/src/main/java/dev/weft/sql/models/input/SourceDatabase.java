@@ -106,7 +106,8 @@ final class SourceDatabase implements SourceEngine {
 
     @Override
     public long rowsBeforeJoins(FrozenQuery source, SourceScan.Task task) {
-        return StagePlanner.rowsBeforeJoins(scans.outline(source, task), task.wantedRows().orElseThrow());
+        return StagePlanner.rowsBeforeJoins(
+                scans.outline(source, task), task.wantedRows().orElseThrow());
     }
 
     @Override

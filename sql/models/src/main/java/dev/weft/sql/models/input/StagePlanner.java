@@ -76,8 +76,7 @@ record StagePlanner(Outline outline, double heldBytes, double heldBytesMax, int 
 
     /** Chooses rows of the id's table, and then takes from each other large table the rows that these join. */
     Optional<SourceStages> drawingFirst(WantedRows wanted) {
-        ToDoubleFunction<Choice> share = choice ->
-                wanted.share(knownTo(choice, wanted));
+        ToDoubleFunction<Choice> share = choice -> wanted.share(knownTo(choice, wanted));
         return positionOfLeast(
                         outline.choices(),
                         Comparator.comparingDouble(share)

@@ -1,6 +1,5 @@
 package dev.weft.sql.models.statement;
 
-import dev.weft.training.source.StatementDrawings;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -35,6 +34,7 @@ import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.Reading;
 import dev.weft.training.source.SourceQuery;
+import dev.weft.training.source.StatementDrawings;
 import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -97,7 +97,7 @@ record ChangingStatements(
                 .or(seen.definition()::transform)
                 .filter(list -> !list.strip().equals("*"));
         try (var change = new Redefinition(cluster, store, predictions, seen);
- var drawn = new StatementDrawings(0)) {
+                var drawn = new StatementDrawings(0)) {
             Map<String, Object> options = new HashMap<>(refit.options());
             UnaryOperator<Model> redefined =
                     model -> model.withDefinition(model.definition().refitted(query, transform, options));
@@ -114,7 +114,8 @@ record ChangingStatements(
                     marked,
                     encodingOptions,
                     old,
-                    trained ? Holdout.of(old) : seen.options().holdout(), drawn);
+                    trained ? Holdout.of(old) : seen.options().holdout(),
+                    drawn);
             ModelDefinition definition = redefined.apply(seen).definition();
             QueryComparison.Outcome ofQuery = trained
                     ? compared(change.snapshot(), seen, old, definition, frozen)
@@ -173,7 +174,8 @@ record ChangingStatements(
                             merged,
                             model -> calibrated.apply(model).fittedAs(encoding, inputs),
                             source,
-                            new PredictionCheck.Drawn(marked.map(frozen::running).orElse(frozen), drawn),
+                            new PredictionCheck.Drawn(
+                                    marked.map(frozen::running).orElse(frozen), drawn),
                             validator,
                             judged -> readsOtherwise
                                     && new Derivations(sources.engine().queries(), judged.source())
@@ -282,7 +284,8 @@ record ChangingStatements(
             Optional<SourceQuery> marked,
             EncodingOptions options,
             Encoding old,
-            Optional<Holdout> holdout, StatementDrawings drawn) {
+            Optional<Holdout> holdout,
+            StatementDrawings drawn) {
         Feeds.Fitted fitted = sources.feeds().fit(source, marked, options, holdout, drawn);
         List<String> embedded = fitted.encoding().embedded().stream()
                 .map(Feature::column)
@@ -293,7 +296,8 @@ record ChangingStatements(
                 .toList();
         return embedded.size() == fitted.encoding().embedded().size()
                 ? fitted
-                : sources.feeds().fit(source, marked, options.embeddingOnly(embedded, fitted.encoding()), holdout, drawn);
+                : sources.feeds()
+                        .fit(source, marked, options.embeddingOnly(embedded, fitted.encoding()), holdout, drawn);
     }
 
     List<List<Object>> promote(ModelStatement.PromoteModel promote, Command.Context context) {

@@ -69,7 +69,11 @@ public final class ToyFeeds implements Feeds {
 
     @Override
     public Fitted fit(
-            FrozenQuery source, Optional<SourceQuery> marked, EncodingOptions options, Optional<Holdout> holdout, StatementDrawings drawn) {
+            FrozenQuery source,
+            Optional<SourceQuery> marked,
+            EncodingOptions options,
+            Optional<Holdout> holdout,
+            StatementDrawings drawn) {
         throw new UnsupportedOperationException();
     }
 
