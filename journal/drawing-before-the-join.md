@@ -96,7 +96,7 @@ The plan's cuts held, and the faults were all in what a sample stands for.
 
 ## What is left
 
-- A stored model keeps the old order until its next `REFIT`, and so does one that was fitted to under two million rows, or has a `sample_weight`.
+- A stored model keeps the old order until its next `REFIT`, and so does one that was fitted to under two million rows, or whose `sample_weight` is not in the id's table. [Other weights came later](what-a-source-costs.md#weights).
 - Rare keys are counted in all rows. Once a model with embeddings repeats a row, which a rare class does within a few nights, each pass joins everything.
 - A partition needs room for its tables' columns three times over. Without it, ranges of a whole number read the tables again, as before.
 - Only one key is partitioned by. A second large table on another key is read by every slice.

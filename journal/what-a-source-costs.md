@@ -47,6 +47,51 @@ So did a schedule, an insert during the count, a leader killed during it, and a 
 `KeptSamplesTest` failed once in its wait for a further piece. It counted rows of a gateway's history of queries, which its own polling pushes out: in a second run that count fell from 65 to 54 while six more scans finished. It now counts ids.
 The first run's state was gone, so that this was its cause is inferred.
 
+## Three gaps that were closed later
+
+The same benchmark on 2.6 million shipments, with one seed for both builds, on eight busy cores of that Xeon. The old build ran once, and then the new one twice. Each line shows one change, but for the filter's parts, which move the same bytes.
+
+| | Bytes, before | After | Processor, before | After |
+|---|--:|--:|--:|--:|
+| `CREATE MODEL` | 2.97 | 2.71, 2.86 | 1.7 | 1.6, 3.1 |
+| `TRAIN` | 2.02 | 2.03, 2.09 | 2.3 | 2.7, 2.6 |
+| `TRAIN` with a `sample_weight` | 8.57 | **2.05, 1.99** | 12.4 | 2.8, 2.7 |
+| `REFIT` | 5.75 | **3.76, 4.07** | 5.5 | 4.5, 4.7 |
+
+Tables as small as these are ruled by the fixed cost of the samples.
+
+### Weights
+
+A source with weights was never drawn by its ids. A pilot would miss the few rows that have most of the weight, and all portions of such a row would fall into one segment.
+
+| Option | Verdict |
+|---|---|
+| Draw by ids only if the weights are mild | One heavy row on a later night would fail the job, or bias it. Not built |
+| Always take the rows above a bound | A long tail has a fixed share of its rows there, which may be many times a night's. Not built |
+| Deal portions by a hash of the id and their number | To choose a row takes a hash for each portion. Not built |
+| **Give a row a place among the ids for each portion, in the order of reversed bits** | Built |
+
+The first two to the m places lie evenly round the ids, so one mask tells whether a range has any. The stage may round a weight up, and need not know the class. Pilots use the same places: a row of over four times the fit's mean
+is in one with a chance that grows with its weight, and counts for as many fewer. A negative, infinite or NaN weight counts as the heaviest, so it fails a job wherever it is.
+
+A fit takes its usual sample, and then looks for all rows of over 64 times that sample's mean, in the stage that looks for other classes. If those have over 1% of the weight, or one sampled row has, it fits to all rows, at the old cost. Its jobs still draw first.
+
+- The weight must come from the id's table. Otherwise the model keeps the old order.
+- The pilots' bound is fixed at the fit. Weights that shrink 64 times fail a job, which asks for a `REFIT`. Weights that grow enlarge the pilots, which the plan of the stages does not foresee.
+- A wrong guess at the portions' limit always costs a scan, since the heaviest row is not known.
+- Rare keys are hidden from the start once a row has portions, so such a model with embeddings still joins everything.
+- Only mild weights were timed.
+
+### `REFIT`
+
+The check that the new version predicts alike drew the fit's sample again. The statement now keeps the fit's stages, and the check joins those copies once more. That join is what it still costs beyond `CREATE MODEL`.
+The fit could not keep the rows itself, since the check prefers rows with values that the fit has yet to find. A source that is fitted to all its rows is still read twice.
+
+### The filter of keys
+
+Every node fetched it whole from the same three. It is now stored in a part for each node, of at least 256 kB and at most 128 parts, and each node begins with another. By arithmetic, a holder among 100 nodes then sends
+one filter's bytes, and not 33. That has not been measured on many machines.
+
 ## Wrong guesses
 
 - We first waited for workers to read under 1 MB a second, and waited for ever. An idle one checks 2 MB of its files a second, which is now subtracted. Earlier figures by hand included it.
@@ -59,7 +104,4 @@ None of this has been built.
 
 | Gap | Cause | Way |
 |---|---|---|
-| `REFIT` | The check that the new version predicts alike draws the fit's sample again: its stages have the same sizes to the byte | Keep the fit's stages until the statement ends |
 | No `id` | Each row's hash is read from a temporary file and from a socket, in about 20 bytes. These rows have 17 | Count a bucket's hashes where they lie first |
-| `sample_weight` | A pilot would miss the few rows that have most of the weight, and a heavy row's portions would all fall into its id's segment | If the weight is in the id's table, always take the rows above a bound, and deal their portions by number. That is a new order, for new fits only |
-| The filter of keys | Every node fetches it whole from three holders | Store it in parts, on different nodes |
