@@ -407,11 +407,52 @@ The last row is that span itself: after so sudden a fall, a short job's average 
 Without a refit, a class that has become rare still gets 9 to 19% too little. The oracle's single readings scatter as far, from 0.81 to 1.26, and the losses differ by 2% at most.
 Calibrating every classifier in case that happens would cost all of them a second pass. And a job cannot change the program, since it learns the counts only from its scan.
 
+## Thirty nights again
+
+The first thirty nights were older than the recipe for few rare rows. These are two seeds of 40 batches of 256 a night, on a million rows that gain 30,000, with a label of 0.56%. The least possible loss is 0.03166.
+
+| Option | Predicted over actual: mean, and range | Loss after 1, 5, 10, 20 and 30 nights |
+|---|---|---|
+| The defaults | 0.94, 0.79 to 1.04 | 0.0322, 0.0324, 0.0326, 0.0327, 0.0327 |
+| `'equal'`, which is calibrated | 1.00, 0.84 to 1.30 | 0.0332, 0.0330, 0.0329, 0.0327, 0.0325 |
+
+Every night was published. The defaults lead for twenty nights, but their first nights were their best, and they are 6% too low on average. Calibrating them too would probably mend that, and was not tried.
+
+## A network of desk's size
+
+This is one seed of eleven hidden layers of 2,048, in batches of 4,096, on 20 million rows with a label of 0.55%. It got Muon and `'int8'`, and was thinned for 108 steps.
+Each cell has predicted over actual positives and the expected loss, on 8,000 new rows. The least possible loss is 0.0315, and a constant's is 0.0344.
+
+| Option | 25 steps | 50 | 100 | 200 | 300 | 431 |
+|---|---|---|---|---|---|---|
+| By class | 0.98, 0.0318 | 1.01, 0.0317 | 0.99, 0.0318 | 1.01, 0.0320 | **1.30**, 0.0322 | **1.88**, 0.0334 |
+| `'equal'` | 0.01, 0.0535 | 1.22, 0.0325 | 1.24, 0.0324 | 1.61, 0.0329 | 1.74, 0.0334 | Not run |
+
+After 25 steps, drawing by class had a loss that `'equal'` never reached. But both went wrong with equal chances, which is [a bug of the 8 bits](bugs/eight-bits-predict-a-rare-label-too-high.md).
+We first suspected the average of so deep a network, and then took it apart, with one seed on 4 million rows, or 1.5 million for the last two:
+
+| Network and label | After 100, 200, 300 and 400 steps |
+|---|---|
+| Eleven of 256, float32 | 0.97, 0.95, 0.99, 0.97 |
+| The same in 8 bits | 1.15, 1.17, 1.33, 1.30, and 1.05 after 600 |
+| In 8 bits, without an average | 1.12, 1.15, 1.01, 1.05 |
+| Two of 512, in 8 bits | 1.11, 1.06, 1.05, 1.02 |
+| Eleven of 256, in 8 bits, 2% | 1.07, 1.08, 1.08, 1.15 |
+| The same, 5% | 1.01, 1.02, 1.03, 1.03 |
+
+Altered to float32 at step 431, the large model gave 2.00 after 50 more steps, and 1.49 after 100. We did not train it further, nor in float32 from the start.
+
+So a label whose commonest class has over 95% no longer gets 8 bits unasked, although that halves its speed, even while it is thinned. These would keep the speed, and none was tried:
+
+- Round the errors of the weights' gradient at random, by a hash of their position. That has no bias, but changes the kernels.
+- Put a batch's rare rows next to each other, so that only one segment in sixteen has any.
+- Never let the rare rows fall under a twentieth of a batch. They would then repeat more.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
 - The recipe is chosen at `CREATE MODEL`. A label that grows rarer later and is not refitted, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
 - The switch to Adam also hits a table so large that its batches are thinned for ever, where Muon would be sound.
-- No network of `desk`'s size was tried, and no label with over 300 classes.
+- A rare label cannot have 8 bits. No label with over 300 classes was tried.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.

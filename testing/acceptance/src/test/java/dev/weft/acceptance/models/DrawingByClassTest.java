@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,6 +69,31 @@ final class DrawingByClassTest {
                 .isCloseTo(risk, within(risk / 4));
         assertThat(sql.doubleValue("SELECT avg(loss) FROM thinned.history WHERE iteration > 50"))
                 .isCloseTo(loss, within(loss / 10));
+    }
+
+    /** In 8 bits, the errors of the parcels that arrive would round to 0 beside those of the lost ones. */
+    @ParameterizedTest
+    @CsvSource({"lost, float32", "fragile, int8"})
+    void aWideNetworkIsRoundedUnaskedOnlyIfItsLabelIsNotRare(String label, String precision) {
+        sql.run(
+                "CREATE OR REPLACE MODEL thinned WITH (label = '%s', id = 'id', hidden = ARRAY[512, 512]) AS TABLE parcels"
+                        .formatted(label));
+        assertThat((String) sql.value("SHOW CREATE MODEL thinned")).contains("precision = '%s'".formatted(precision));
+    }
+
+    /** In float32 it gives 0.99. */
+    @Test
+    @KnownBug(value = "eight-bits-predict-a-rare-label-too-high", failsWith = "predicted over actual")
+    void aRareLabelIsPredictedAtItsRateInEightBits() {
+        String rows = "SELECT %s, n %% 400 = 0 AS fraud FROM TABLE(sequence(%d, %d)) t(n)";
+        sql.run(
+                "CREATE OR REPLACE MODEL thinned WITH (label = 'fraud', hidden = ARRAY[128, 128, 128, 128, 128, 128, 128, 128], batch_size = 4096, precision = 'int8') AS "
+                        + rows.formatted(NOISE, 0, 399_999));
+        fingerprintAt(30);
+        assertThat(sql.doubleValue("SELECT avg(probabilities[2]) * 400 FROM TABLE(predict('thinned', TABLE(%s), 30))"
+                        .formatted(rows.formatted(NOISE, 400_000, 401_999))))
+                .as("predicted over actual")
+                .isCloseTo(1, within(0.1));
     }
 
     /** The 378 frauds come in every other batch from the seventh iteration on. With Muon at its usual rate, these seeds gave 0.78 to 0.87. */
