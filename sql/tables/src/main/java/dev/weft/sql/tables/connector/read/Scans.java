@@ -57,6 +57,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
     private final Function<Member, HostAddress> hosts;
     private final Store store;
     private final DataFileReader.Bytes bytes;
+    private final SharedFooters footers;
     private final KeyIndexes indexes;
     private final ManifestTree manifestTree;
     private final Executor executor;
@@ -76,6 +77,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
         this.bytes = membership.self().computes()
                 ? store::read
                 : new SmallFiles(store, Runtime.getRuntime().maxMemory() / 32);
+        this.footers = new SharedFooters(bytes, Runtime.getRuntime().maxMemory() / 128);
         this.indexes = new KeyIndexes(bytes, ValueHash::of, Runtime.getRuntime().maxMemory() / 32);
         this.manifestTree = manifestTree;
         this.executor = executor;
@@ -152,7 +154,7 @@ public final class Scans implements ConnectorSplitManager, ConnectorPageSourcePr
                 return new FixedPageSource(found.get());
             }
             DataFileReader rows = new DataFileReader(
-                    bytes,
+                    range.length() < range.file().size() ? footers : bytes,
                     range.file(),
                     deleted,
                     range.start(),

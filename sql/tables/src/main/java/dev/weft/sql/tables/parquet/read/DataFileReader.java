@@ -9,6 +9,8 @@ import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.tables.parquet.Vectors;
 import dev.weft.store.FileRef;
+import dev.weft.store.Store;
+import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
@@ -16,7 +18,6 @@ import io.trino.parquet.AbstractParquetDataSource;
 import io.trino.parquet.ChunkReader;
 import io.trino.parquet.Column;
 import io.trino.parquet.DiskRange;
-import io.trino.parquet.ParquetDataSource;
 import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.ParquetTypeUtils;
@@ -48,6 +49,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -92,7 +94,7 @@ public final class DataFileReader implements ConnectorPageSource {
     private final List<VectorColumn> vectors = new ArrayList<>();
     private final MemoryContext accounting;
     private final RoaringBitmap deleted;
-    private final ParquetDataSource source;
+    private final StoreSource source;
     private final ParquetMetadata footer;
     private final List<RowGroupInfo> groups;
     private final ParquetReader reader;
@@ -103,6 +105,11 @@ public final class DataFileReader implements ConnectorPageSource {
     /** Where files are read from: the store, or something in front of it. */
     public interface Bytes {
         void read(FileRef file, long position, ByteBuffer into);
+
+        /** A file's footer as it is stored. The supplier reads it, unless it is at hand. */
+        default Slice footer(FileRef file, Supplier<Slice> read) {
+            return read.get();
+        }
     }
 
     /**
@@ -124,7 +131,7 @@ public final class DataFileReader implements ConnectorPageSource {
         this.deleted = deleted;
         source = new StoreSource(bytes, file);
         try {
-            footer = MetadataReader.readFooter(source, OPTIONS, Optional.empty(), Optional.empty());
+            footer = source.footer();
             MessageType schema = footer.getFileMetaData().getSchema();
             MessageType requested = new MessageType(
                     schema.getName(),
@@ -158,7 +165,7 @@ public final class DataFileReader implements ConnectorPageSource {
 
     static ParquetMetadata footerOf(Bytes bytes, FileRef file) {
         try {
-            return MetadataReader.readFooter(new StoreSource(bytes, file), OPTIONS, Optional.empty(), Optional.empty());
+            return new StoreSource(bytes, file).footer();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -352,7 +359,7 @@ public final class DataFileReader implements ConnectorPageSource {
     public SourcePage getNextSourcePage() {
         try {
             while (!finished && reader.nextPage() instanceof SourcePage stored) {
-                accounting.setBytes(memory.getBytes() + ofWindows(PageWindow::heapBytes));
+                accounting.setBytes(memory.getBytes() + source.window.heapBytes() + ofWindows(PageWindow::heapBytes));
                 SourcePage page = LivePage.of(stored, reader.lastBatchStartRow(), deleted);
                 if (page.getPositionCount() > 0) {
                     completedRows += page.getPositionCount();
@@ -404,13 +411,29 @@ public final class DataFileReader implements ConnectorPageSource {
     }
 
     private static final class StoreSource extends AbstractParquetDataSource {
+        /** A longer read wastes too little of its two outer units to be worth a copy. */
+        private static final int WINDOW_BYTES_MAX = 8 * Store.READ_UNIT_BYTES;
+
         private final Bytes bytes;
         private final FileRef file;
+        private final FileWindow window;
 
         StoreSource(Bytes bytes, FileRef file) {
             super(new ParquetDataSourceId(file.toString()), file.size(), OPTIONS);
             this.bytes = bytes;
             this.file = file;
+            window = new FileWindow(bytes);
+        }
+
+        ParquetMetadata footer() throws IOException {
+            Slice stored = bytes.footer(file, () -> {
+                try {
+                    return MetadataReader.readFooterBytes(this, OPTIONS);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+            return MetadataReader.parseFooter(getId(), file.size(), stored, Optional.empty(), Optional.empty());
         }
 
         @Override
@@ -421,7 +444,12 @@ public final class DataFileReader implements ConnectorPageSource {
 
         @Override
         protected void readInternal(long position, byte[] buffer, int offset, int length) {
-            bytes.read(file, position, ByteBuffer.wrap(buffer, offset, length).slice());
+            // The store refuses a read beyond the file's end.
+            if (length > WINDOW_BYTES_MAX || position + length > file.size()) {
+                bytes.read(file, position, ByteBuffer.wrap(buffer, offset, length).slice());
+            } else {
+                window.view(file, position, length, 0).getBytes(0, buffer, offset, length);
+            }
         }
     }
 }
