@@ -8,7 +8,6 @@ import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,17 +126,18 @@ final class Site implements AutoCloseable {
         return Command.run(words, Map.of()).orThrow();
     }
 
-    /** @param megabytes all that the nodes read in each round, the gateway's planning included */
+    /** @param megabytes in each round, the gateway's planning included */
     record Reads(Times times, List<Double> megabytes) {}
 
     /** As {@link #time}, and counts the bytes too. */
     Reads timeReads(IntConsumer round) {
         round.accept(0);
+        var bytes = new BytesRead(nodes());
         var reads = new Reads(new Times(new ArrayList<>(), new ArrayList<>()), new ArrayList<>());
         for (int number = 1; number <= rounds; number++) {
-            long before = bytesRead();
+            long before = bytes.soFar();
             timeInto(reads.times(), round, number);
-            reads.megabytes().add((bytesRead() - before) / 1e6);
+            reads.megabytes().add((bytes.soFar() - before) / 1e6);
         }
         return reads;
     }
@@ -171,21 +171,6 @@ final class Site implements AutoCloseable {
                         .mapToLong(Duration::toMillis)
                         .sum()
                 / 1e3;
-    }
-
-    /** What all the nodes have read so far, from files and from each other. It is 0 on a system other than Linux. */
-    private long bytesRead() {
-        return nodes().map(node -> Path.of("/proc/%d/io".formatted(node.pid())))
-                .filter(Files::exists)
-                .mapToLong(counts -> {
-                    try {
-                        return Long.parseLong(
-                                Files.readAllLines(counts).getFirst().substring("rchar: ".length()));
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                })
-                .sum();
     }
 
     /** The size of each file in the nodes' stores, by its name, which its copies share. */

@@ -446,7 +446,8 @@ public final class DataFileReader implements ConnectorPageSource {
         protected void readInternal(long position, byte[] buffer, int offset, int length) {
             // The store refuses a read beyond the file's end.
             if (length > WINDOW_BYTES_MAX || position + length > file.size()) {
-                bytes.read(file, position, ByteBuffer.wrap(buffer, offset, length).slice());
+                bytes.read(
+                        file, position, ByteBuffer.wrap(buffer, offset, length).slice());
             } else {
                 window.view(file, position, length, 0).getBytes(0, buffer, offset, length);
             }

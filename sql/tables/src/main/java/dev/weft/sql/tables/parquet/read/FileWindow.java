@@ -53,7 +53,8 @@ final class FileWindow {
         }
         int missing = length - head - tail;
         file = null;
-        bytes.read(next, nextStart + head, ByteBuffer.wrap(buffer, head, missing).slice());
+        bytes.read(
+                next, nextStart + head, ByteBuffer.wrap(buffer, head, missing).slice());
         bytesRead += missing;
         file = next;
         start = nextStart;

@@ -28,7 +28,8 @@ final class PageWindow {
 
     /** @param aheadBytes how much more to take along, if the file has to be read */
     Block decode(Place page, long aheadBytes) {
-        BasicSliceInput input = window.view(page.file(), page.position(), page.length(), aheadBytes).getInput();
+        BasicSliceInput input = window.view(page.file(), page.position(), page.length(), aheadBytes)
+                .getInput();
         try {
             PageHeader header = Util.readPageHeader(input);
             Slice content = ParquetCompressionUtils.decompress(
