@@ -1,5 +1,6 @@
 package dev.weft.bench.everyday;
 
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,8 @@ import java.util.Optional;
 final class Windows {
     /** @param call as Weft spells it */
     private record Case(String name, String call, String frame) {}
+
+    private static final String FILE = "gauges.parquet";
 
     private static final List<Case> CASES = List.of(
             new Case("Filling forward", "last_value(rare) IGNORE NULLS", "ROWS UNBOUNDED PRECEDING"),
@@ -27,6 +30,9 @@ final class Windows {
                 CREATE TABLE IF NOT EXISTS gauges AS
                 SELECT shipment_id %% 100 AS gauge, read_at, temperature_c, shock_g, IF(reading_id %% 10007 = 0, humidity_pct) AS rare
                 FROM %s WHERE reading_id < %d""".formatted(readings, rows));
+        if (!Files.exists(site.file(FILE))) {
+            site.weft("unload", "gauges", site.file(FILE).toString());
+        }
         return CASES.stream().map(one -> measure(site, peers, one)).toList();
     }
 
@@ -38,7 +44,7 @@ final class Windows {
         Times times = site.time(_ -> given.add(site.sql().rows(query)));
 
         Optional<Peers.Report> peer = peers.duckDb(
-                List.of("CREATE TABLE gauges AS FROM '%s'".formatted(site.unloaded("gauges", "parquet"))),
+                List.of("CREATE TABLE gauges AS FROM '%s'".formatted(site.file(FILE))),
                 List.of(List.of(query.replace(") IGNORE NULLS", " IGNORE NULLS)"))));
         var answers = new Answers();
         peer.ifPresent(report -> given.forEach(
