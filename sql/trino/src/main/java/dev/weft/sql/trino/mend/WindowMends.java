@@ -95,9 +95,4 @@ public final class WindowMends {
             original.invoke(accumulator, rows, first, last);
         }
     }
-
-    @Mend("operator/WindowOperator.sortPagesIndexIfNecessary")
-    public static void merge(MethodHandle original, Object rows, Object presorted, io.trino.operator.PagesIndexOrdering order) throws Throwable {
-        original.invoke(rows, presorted, order == null ? null : new dev.weft.sql.trino.window.MergingOrder(order));
-    }
 }
