@@ -30,3 +30,25 @@ Remembering the last value found cures `last_value` over a growing frame, and no
 Once `max_by` [kept its `ORDER BY`](bugs/max-by-lost-its-order.md), such a call over whole partitions of 28,000 rows had not ended after nine minutes. For an unchanged frame Trino adds no rows, and that alone made it sort them all again.
 Adding none now does nothing. Over a frame that grows or moves, such a call still sorts for each row.
 
+## Measured
+
+Four million readings in 100 partitions, as in `weft bench everyday WINDOWS`, through the Python client. One node of 4 GB and DuckDB shared eight cores of an Emerald Rapids Xeon at a load of 55 to 105, so these are processor seconds.
+Each query meets only one of the changes. The average and the maximum of 288 ran old and new in turn, three times after a first run. The others' old and new runs were minutes apart, two to four of each.
+
+| Work | Before | After | DuckDB | After, over DuckDB |
+|---|--:|--:|--:|--:|
+| Filling forward | 157–159 | 5.8–7.2 | 1.7–1.9 | 3.4 |
+| `lead`, ignoring NULLs | not run | 6.2–7.3 | 1.6–1.7 | 4.1 |
+| Maximum of 288 rows | 19.6–21.4 | 7.2–7.8 | 2.2–2.5 | 3.2 |
+| Maximum of 10,000 | not run | 6.8–8.0 | 4.5–4.7 | 1.6 |
+| Deviation of 288 | 18.4–19.4 | 6.8–7.3 | 2.3–2.4 | 3.0 |
+| Deviation of 10,000 | not run | 6.8–7.2 | 3.2–3.3 | 2.2 |
+| Maximum of up to 1,000, by a column | not run | 8.0–9.6 | 3.1–3.2 | 2.8 |
+| Average of 288, which did not change | 6.4–7.0 | 5.9–6.5 | 1.6–1.7 | 3.9 |
+
+All answers agreed with DuckDB's. **The target of three times DuckDB's time was missed for short frames and for NULLs**, where the clock showed three to five times. The guess that the functions were all of the gap was wrong: each now costs about what the average does, and 57% of that is Trino's sort.
+
+A merge sort in its place ("Try sorting a window's rows by merging") took filling forward from 5.8–6.1 to 4.0–5.3, and the maximum from 6.7–7.0 to 4.8–5.4. It gained little on shuffled rows (9.6–10.1 to 9.0–9.6), and lost with no `ORDER BY` (1.8–2.5 to 2.6–2.9).
+It also needs 16 bytes for each row that nothing books, so it was reverted. Sorting extracted keys is the next thing to try.
+
+`MovingFramesTest` failed when the tree combined in the wrong order, when the search was off by one, and when memory was not booked.

@@ -75,3 +75,5 @@ A write's `ORDER BY` at first still drew Trino's warning that it may have no eff
 
 On a busy machine, ten neighbouring keys of a copied and merged table of 12 million rows once took 783,357 rows to find, where `RowOrderTest` allowed 524,288. We take that for the splits' ends, which share row groups as they happen to interleave, and did not trace it.
 So that bound was a target, and depended on luck. **The test now demands less:** under a quarter of the table. The share that a range reads belongs to `weft bench everyday copy`, and 6.5% is far from the aim.
+
+A third reader sorted a million rows with NULLs, NaNs, arrays and rows under five limits of memory and under none, on two nodes. The last thousand were the same each time. Spilling what would just have fitted took about 1.3 times as long, in single runs.
