@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * A node's tasks for predicting rows with a version whose weights lie as a job's layout has them. The rows pass in equal <em>rounds</em>.
- * No gradient comes back to slow the first layer down, so the nodes that take rows in wait for the end of each round instead.
+ * No gradient comes back to slow the first layer down, so the nodes that take rows in wait for each round's predictions instead.
+ * Where there is room they wait for only half of them, so that the next round enters while this one drains.
  *
  * @param layout as the tasks are sliced
  */
@@ -52,7 +53,7 @@ public record ForwardSchedule(Schedule schedule, Layout layout, int roundRows) {
         Map<Slot, List<Tile>> weights = new FrameScheduler(ofJob, steady, _ -> false).resume(program, version);
         var placement = new OperatorPlacement(frame, layout, TurnWeights.EVEN, new SlotLocations(layout), weights);
         return new ForwardSchedule(
-                TaskGenerator.lower(frame, layout, placement, outlets(frame, layout, placement), nodes),
+                TaskGenerator.lower(frame, layout, placement, outlets(frame, layout, placement, isRoomy(ofJob)), nodes),
                 layout,
                 roundRows);
     }
@@ -79,7 +80,7 @@ public record ForwardSchedule(Schedule schedule, Layout layout, int roundRows) {
         return operators.stream().map(Operator::shape).filter(Shape::batched);
     }
 
-    private static List<Outlet> outlets(Frame frame, Layout layout, OperatorPlacement placement) {
+    private static List<Outlet> outlets(Frame frame, Layout layout, OperatorPlacement placement, boolean overlap) {
         int result = frame.results().getFirst().operator();
         Shape shape = frame.operators().get(result).shape();
         List<Integer> entrances = entrances(frame, placement);
@@ -94,9 +95,11 @@ public record ForwardSchedule(Schedule schedule, Layout layout, int roundRows) {
                     .orElse(placement.tiles(result).getFirst())
                     .node();
             predictions.add(new Tile(new Rect(rows, Span.of(shape.cols())), node));
+            int row = overlap ? rows.from() + rows.length() / 2 : rows.to() - 1;
+            var awaited = new Rect(new Span(row, row + 1), Span.of(1));
             for (int entrance : entrances) {
                 if (entrance / layout.nodesPerReplica() == replica) {
-                    ends.add(new Tile(last, entrance));
+                    ends.add(new Tile(awaited, entrance));
                 }
             }
         }
