@@ -2,6 +2,7 @@ package dev.weft.training.scoring;
 
 import dev.weft.executor.ForwardSpec;
 import dev.weft.store.FileRef;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,10 +12,30 @@ public interface ScoringNodes {
 
     /**
      * @param rows drawn by a {@link Validator}
-     * @param counts how many of them each file has
+     * @param chosen those that are to be scored, which are numbered from 0 in this order
      * @param without the features that count as NULL
      */
-    record Order(Scorers.Subject subject, FileRef rows, List<Integer> counts, List<String> without) {}
+    record Order(Scorers.Subject subject, FileRef rows, List<Chosen> chosen, List<String> without) {
+        public int size() {
+            return chosen.stream().mapToInt(Chosen::size).sum();
+        }
+    }
+
+    /**
+     * At least one row of a file.
+     *
+     * @param file its position among those of the drawn rows
+     * @param bits of a {@link BitSet}
+     */
+    record Chosen(int file, byte[] bits) {
+        public int size() {
+            return BitSet.valueOf(bits).cardinality();
+        }
+
+        public int[] positions() {
+            return BitSet.valueOf(bits).stream().toArray();
+        }
+    }
 
     /** @param losses of some rows from the first on, as doubles */
     record Piece(int first, byte[] losses) {}

@@ -9,6 +9,7 @@ import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -94,6 +95,30 @@ final class HoldoutTest {
                 .anyMatch(line -> line.contains("scored its held-out rows"))
                 .noneMatch(line -> line.contains("dealt out"));
         sql.execute("DROP MODEL " + name);
+    }
+
+    /** Only an objection shows a result's loss on the earlier rows, so most of the second night's labels are turned round. */
+    @Test
+    void rowsThatTwoNightsShareAreScoredOnceAndTheOthersAreNotTakenForThem() {
+        String rows = "CREATE OR REPLACE TABLE turning AS SELECT n AS id, sin(n) AS x, (sin(n) > 0) <> (%s) AS y FROM TABLE(sequence(1, 4000)) t(n)";
+        sql.execute(rows.formatted("false"));
+        sql.execute("CREATE TABLE first_rows AS SELECT * FROM turning WHERE id > 3000");
+        sql.execute(
+                "CREATE MODEL twice WITH (label = 'y', id = 'id', holdout = 'id > 3000', hidden = ARRAY[16], learning_rate = 0.05) AS TABLE turning");
+        assertThat(row(sql, "TRAIN MODEL twice FOR 60 ITERATIONS")).containsEntry("published", true);
+
+        sql.execute(rows.formatted("id % 10 < 7"));
+        Map<String, Object> second = row(sql, "TRAIN MODEL twice FOR 200 ITERATIONS");
+        double onFirstRows = sql.doubleValue(
+                "SELECT log_loss FROM TABLE(evaluate(model => 'twice', version => 260, input => TABLE(first_rows)))");
+        assertThat(second.get("not_published_because"))
+                .asString()
+                .contains(String.format(
+                        Locale.ROOT, "kept with the published version, version 260 has a loss of %.4g", onFirstRows));
+        String logs = LocalCluster.shared().nodes().stream().map(LocalNode::log).collect(Collectors.joining());
+        assertThat(logs.lines().filter(line -> line.contains("Version 260 of model 'twice' scored")))
+                .map(line -> line.substring(line.lastIndexOf(';')))
+                .containsExactly("; 1000 of 1000 were new to it", "; 700 of 1000 were new to it");
     }
 
     @Test

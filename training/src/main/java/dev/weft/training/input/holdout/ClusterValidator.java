@@ -70,6 +70,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Draws held-out rows into files of the store, and deals the files out to the nodes to be scored. */
@@ -112,22 +113,30 @@ public final class ClusterValidator implements Validator {
         }
     }
 
-    record Scoring(Scorers.Subject subject, Contents contents, FileRef file) {}
+    record Scoring(Scorers.Subject subject, Contents contents, FileRef file, ScoringNodes.Chosen chosen) {}
 
-    /** @param counts how many of the rows each file has */
-    private record Labels(List<Integer> counts, double[] values, double[] weights) {}
+    private record Labels(RowDigests digests, double[] values, double[] weights) {}
 
     /** Labels depend on nothing else, so the trials of a search share them. */
     private record Labelled(FileRef encoding, FileRef rows) implements HeldOutMemory.Key<Labels> {
         @Override
         public int doublesIn(Labels labels) {
-            return labels.values.length + labels.weights.length;
+            return labels.values.length + labels.weights.length + labels.digests.longs();
         }
     }
 
     /** A version has another manifest once it is committed, but the same fingerprint. */
-    private record Scored(Object job, Model model, FileRef rows, long version, String fingerprint, List<String> without)
-            implements HeldOutMemory.Key<double[]> {
+    private record Judged(Object job, Model model, long version, String fingerprint, List<String> without) {}
+
+    /** The rows on which a version was scored last. */
+    private record LastRows(Judged judged) implements HeldOutMemory.Key<FileRef> {
+        @Override
+        public int doublesIn(FileRef rows) {
+            return 0;
+        }
+    }
+
+    private record Scored(Judged judged, FileRef rows) implements HeldOutMemory.Key<double[]> {
         @Override
         public int doublesIn(double[] losses) {
             return losses.length;
@@ -312,23 +321,36 @@ public final class ClusterValidator implements Validator {
     /** Each row's loss, in the order of the files. */
     private double[] losses(Scorers.Subject subject, FileRef rows, Labels labels, List<String> without) {
         Version version = subject.version();
-        var key = new Scored(job, subject.model(), rows, version.number(), version.fingerprint(), without);
+        var judged = new Judged(job, subject.model(), version.number(), version.fingerprint(), without);
+        var key = new Scored(judged, rows);
         return memory.find(key).orElseGet(() -> {
             Stopwatch took = Stopwatch.createStarted();
-            List<ScoringNodes.Piece> pieces = score(new ScoringNodes.Order(subject, rows, labels.counts, without));
             double[] losses = new double[labels.values.length];
+            int[] missing = takeKnown(judged, labels.digests, losses);
+            var order = new ScoringNodes.Order(subject, rows, labels.digests.byFile(missing), without);
             int scored = 0;
-            for (ScoringNodes.Piece piece : pieces) {
+            for (ScoringNodes.Piece piece : missing.length == 0 ? List.<ScoringNodes.Piece>of() : score(order)) {
                 DoubleBuffer some = ByteBuffer.wrap(piece.losses()).asDoubleBuffer();
-                scored += some.remaining();
-                some.get(losses, piece.first(), some.remaining());
+                for (int at = piece.first(); some.hasRemaining(); at++, scored++) {
+                    losses[missing[at]] = some.get();
+                }
             }
-            checkState(scored == losses.length, "%s of %s rows were scored", scored, losses.length);
+            checkState(scored == missing.length, "%s of %s rows were scored", scored, missing.length);
             LOG.info(
-                    "Version %d of model '%s' scored its held-out rows in %s",
-                    version.number(), subject.model().name(), took);
+                    "Version %d of model '%s' scored its held-out rows in %s; %d of %d were new to it",
+                    version.number(), subject.model().name(), took, scored, losses.length);
+            memory.keep(new LastRows(judged), rows);
             return memory.keep(key, losses);
         });
+    }
+
+    /** Fills in the losses of the rows that a version's last sample had too, and returns the others. Two nights' samples share most. */
+    private int[] takeKnown(Judged judged, RowDigests wanted, double[] losses) {
+        return memory.find(new LastRows(judged))
+                .flatMap(last -> memory.find(new Labelled(judged.model.inputs().encoding(), last))
+                        .flatMap(labels -> memory.find(new Scored(judged, last))
+                                .map(known -> wanted.copyFrom(labels.digests, known, losses))))
+                .orElseGet(() -> IntStream.range(0, losses.length).toArray());
     }
 
     @Override
@@ -364,7 +386,7 @@ public final class ClusterValidator implements Validator {
         Manifest manifest = store.readManifest(rows);
         Contents contents = Contents.of(manifest);
         var labels = new WeightedLabels(model.encoding(store), contents.columns, contents.drawnBy);
-        List<Integer> counts = new ArrayList<>();
+        var digests = new RowDigests.Builder(contents.columns);
         DoubleStream.Builder values = DoubleStream.builder();
         DoubleStream.Builder weights = DoubleStream.builder();
         for (List<FileRef> files : Lists.partition(manifest.children(), FILES_READ_AT_ONCE)) {
@@ -372,14 +394,14 @@ public final class ClusterValidator implements Validator {
             FanOut.run(files, file -> read.put(file, store.readAll(file)));
             for (FileRef file : files) {
                 StoredRows stored = StoredRows.read(contents.columns, Objects.requireNonNull(read.get(file)));
-                counts.add(stored.page().size());
+                digests.add(stored.page());
                 for (int row = 0; row < stored.page().size(); row++) {
                     values.add(labels.label(stored, row));
                     weights.add(labels.weight(stored, row));
                 }
             }
         }
-        return new Labels(counts, values.build().toArray(), weights.build().toArray());
+        return new Labels(digests.build(), values.build().toArray(), weights.build().toArray());
     }
 
     private List<ScoringNodes.Piece> score(ScoringNodes.Order order) {
@@ -413,23 +435,24 @@ public final class ClusterValidator implements Validator {
     private List<ScoringNodes.Piece> dealOut(ScoringNodes.Order order, Runnable answered) {
         Manifest manifest = store.readManifest(order.rows());
         Contents contents = Contents.of(manifest).without(order.without());
-        Map<Integer, FileRef> byFirstRow = new TreeMap<>();
-        for (int file = 0, first = 0;
-                file < order.counts().size();
-                first += order.counts().get(file++)) {
-            byFirstRow.put(first, manifest.children().get(file));
+        Map<Integer, Scoring> byFirstRow = new TreeMap<>();
+        int first = 0;
+        for (ScoringNodes.Chosen chosen : order.chosen()) {
+            byFirstRow.put(
+                    first, new Scoring(order.subject(), contents, manifest.children().get(chosen.file()), chosen));
+            first += chosen.size();
         }
         LOG.info(
                 "The held-out rows of model '%s' are dealt out to be scored",
                 order.subject().model().name());
         List<ScoringNodes.Piece> pieces = new CopyOnWriteArrayList<>();
         dealer.deal(List.copyOf(byFirstRow.entrySet()), (scorer, file) -> {
-            var scoring = new Scoring(order.subject(), contents, file.getValue());
+            Scoring scoring = file.getValue();
             pieces.add(new ScoringNodes.Piece(
                     file.getKey(),
                     scoreOn(
                             scorer,
-                            file.getValue(),
+                            scoring.file,
                             member -> node.rpc().call(member, SCORE, scoring, SCORING_TIMEOUT))));
             answered.run();
         });
@@ -463,7 +486,7 @@ public final class ClusterValidator implements Validator {
     private byte[] scoreHere(Scoring scoring) {
         double quantile = scoring.subject.model().options().quantile();
         return new HeldOutFile(
-                        scorers.of(scoring.subject), quantile, scoring.contents.columns, store.readAll(scoring.file))
+                        scorers.of(scoring.subject), quantile, scoring.contents.columns, store.readAll(scoring.file), scoring.chosen.positions())
                 .losses();
     }
 

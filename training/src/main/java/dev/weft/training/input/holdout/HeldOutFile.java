@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** One file of drawn rows, as a version reads it. Whoever computes their predictions, this makes their losses. */
+/** Some rows of a drawn file, as a version reads them. Whoever computes their predictions, this makes their losses. */
 final class HeldOutFile {
     private final Scorer scorer;
     private final double quantile;
@@ -27,10 +27,14 @@ final class HeldOutFile {
     private final RowPage features;
     private final FeatureEncoder encoder;
 
-    HeldOutFile(Scorer scorer, double quantile, List<SourceColumn> columns, byte[] bytes) {
+    HeldOutFile(Scorer scorer, double quantile, List<SourceColumn> columns, byte[] bytes, int[] chosen) {
         this.scorer = scorer;
         this.quantile = quantile;
-        rows = StoredRows.read(columns, bytes).page();
+        rows = new RowPage(
+                chosen.length,
+                StoredRows.read(columns, bytes).page().columns().stream()
+                        .map(column -> StoredRows.reordered(column, chosen))
+                        .toList());
         labels = new LabelEncoder(scorer.encoding().target().orElseThrow(), columns);
         var atHand = FeaturesAtHand.of(scorer.encoding(), columns, rows);
         features = atHand.page();

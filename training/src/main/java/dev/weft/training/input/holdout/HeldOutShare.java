@@ -1,6 +1,7 @@
 package dev.weft.training.input.holdout;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.language.Operator;
 import dev.weft.language.Slot;
@@ -46,6 +47,7 @@ final class HeldOutShare implements ScoringNodes.Share {
     private final Supplier<VersionManifest> version;
     private final Supplier<VersionVectors> vectors;
     private final Supplier<Manifest> drawn;
+    private final List<ScoringNodes.Chosen> chosen;
     private final Supplier<List<SourceColumn>> columns;
 
     /** The first row of each file, and then the number of all rows. */
@@ -66,9 +68,10 @@ final class HeldOutShare implements ScoringNodes.Share {
         columns = Suppliers.memoize(() -> ClusterValidator.Contents.of(drawn.get())
                 .without(order.without())
                 .columns());
-        starts = new int[order.counts().size() + 1];
-        for (int file = 0; file < order.counts().size(); file++) {
-            starts[file + 1] = starts[file] + order.counts().get(file);
+        chosen = order.chosen();
+        starts = new int[chosen.size() + 1];
+        for (int file = 0; file < chosen.size(); file++) {
+            starts[file + 1] = starts[file] + chosen.get(file).size();
         }
     }
 
@@ -125,7 +128,7 @@ final class HeldOutShare implements ScoringNodes.Share {
 
     /** Rows are asked for nearly in order, so this also fetches the next few files. */
     private HeldOutFile open(int wanted) {
-        List<FileRef> files = drawn.get().children();
+        List<FileRef> files = Lists.transform(chosen, some -> drawn.get().children().get(some.file()));
         if (!oldestFirst.containsKey(wanted)) {
             List<Integer> next = new ArrayList<>();
             long bytes = 0;
@@ -151,7 +154,7 @@ final class HeldOutShare implements ScoringNodes.Share {
                                 scorers.of(subject),
                                 quantile,
                                 columns.get(),
-                                Objects.requireNonNull(read.remove(file))));
+                                Objects.requireNonNull(read.remove(file)), chosen.get(file).positions()));
             }
             keptBytes += bytes;
         }

@@ -139,7 +139,7 @@ final class Agent implements RunCallbacks, AutoCloseable {
                 model::program,
                 order.subject().version().number(),
                 Json.unpack(scoring.layout(), Layout.class),
-                order.counts().stream().mapToInt(Integer::intValue).sum());
+                order.size());
         Optional<String> trouble = running().predict(forward, share).map(Agent::messageOf);
         return new JobCalls.Scored(share.pieces(), trouble);
     }
