@@ -47,6 +47,9 @@ final class Driver implements AutoCloseable {
     private static final Logger LOG = Logger.get(Driver.class);
     private static final Duration COMMIT_OVERDUE = Duration.ofSeconds(90);
 
+    /** A large model's pass beside training takes up to about this long. One that the end cuts short is made again. */
+    private static final Duration TIME_TO_PREPARE_THE_END = Duration.ofSeconds(90);
+
     private final ClusterNode cluster;
     private final LayoutController layoutController;
     private final Job job;
@@ -303,13 +306,15 @@ final class Driver implements AutoCloseable {
                     job.id(), commit.version());
             return new DriverEvent.Converged();
         }
-        current.committer().heldOutRows().ifPresent(rows -> prepareEnd(current, rows));
+        prepareEnd(current, current.committer().heldOutRows());
         return new DriverEvent.Committed(
                 commit.attempt(), commit.version(), current.committer().earliestStop(commit.version()));
     }
 
-    private synchronized void prepareEnd(RunningAttempt current, FileRef rows) {
+    /** @param rows of the job's checks. A job that has made none yet may end without any, and so does not wait for one if it has the time */
+    private synchronized void prepareEnd(RunningAttempt current, Optional<FileRef> rows) {
         if (!endIsPrepared
+                && (rows.isPresent() || status().millisLeft().orElse(0) > TIME_TO_PREPARE_THE_END.toMillis())
                 && current.equals(running)
                 && current.resumePoint().restoring().isEmpty()) {
             endIsPrepared = true;

@@ -3,6 +3,7 @@ package dev.weft.training.job.driver;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.FileRef;
+import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
 import dev.weft.training.job.layout.AttemptLayout;
 import dev.weft.training.job.layout.LayoutController;
@@ -11,6 +12,7 @@ import dev.weft.training.job.publish.JobFinisher;
 import dev.weft.training.job.records.FencedException;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.model.Model;
+import dev.weft.training.model.ValidationOptions;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
@@ -51,12 +53,23 @@ final class JobEnder {
     }
 
     /** Scores the published version on the job's rows ahead of its end, for which the validator remembers that. */
-    void scorePublished(FileRef rows) {
+    void scorePublished(Optional<FileRef> drawn) {
         Snapshot snapshot = cluster.catalog().latest();
         Model model = job.recipe().orElseThrow().model();
+        if (job.trainsTrial() || model.options().validation().stream().allMatch(ValidationOptions::scansForEachCheck)) {
+            return;
+        }
         Versions.published(snapshot, model)
-                .filter(version -> !job.trainsTrial() && !job.hasMade(version))
-                .ifPresent(version -> validator.loss(Versions.definedFor(snapshot, model, version), version, rows));
+                .filter(version -> !job.hasMade(version))
+                .ifPresent(version -> validator.loss(
+                        Versions.definedFor(snapshot, model, version), version, drawn.orElseGet(this::heldOutRows)));
+    }
+
+    /** The job keeps them from then on, so its checks and its end get the same. */
+    private FileRef heldOutRows() {
+        try (OpenLease open = store.openLease("the held-out rows of job " + job.id())) {
+            return validator.heldOutRows(job.recipe().orElseThrow(), Optional.empty(), open.lease());
+        }
     }
 
     /** Returns whether the job's driver has nothing more to do. */
