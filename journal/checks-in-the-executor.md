@@ -23,9 +23,9 @@ The driver sends all nodes one order: a version, the rows and a layout. `Forward
 The node where the predictions end turns them into each row's loss. The validator sums those exactly, and remembers them for the job, so a standard error or a constant's loss needs no further pass. The verdict is still `HoldoutReview`'s.
 
 - **Urgency.** The lowest urgency alone would starve a check on a busy node until training had run out of uncommitted versions, 200 iterations later. So a check yields to four iterations, and then goes first.
-- **Memory.** Nothing flows back in a forward pass, so a thin first layer would flood the next. The rows pass in rounds of about a batch, and the last prediction of each goes back to the nodes that take rows in.
+- **Memory.** Nothing flows back in a forward pass, so a thin first layer would flood the next. The rows pass in rounds of about a batch, and a prediction from the middle of each goes back to the nodes that take rows in. Where memory is short, it is the last.
 - **Faults.** A node that cannot read its input goes on with zeros and says so, since stopping would leave the others waiting and a frame half done. The files are then dealt out as before, which also gives the right message. A lost node ends the attempt, as ever.
-- **The end.** The nodes stay until the result is judged. The published version is scored on tonight's rows after the first check, so the end scores only the result: on tonight's rows unless its last iteration was a check, and on the kept ones.
+- **The end.** The nodes stay until the result is judged. The published version is scored on tonight's rows [beside the training](starts-and-ends.md#three-passes-at-one-end), so the end scores only the result: on tonight's rows unless its last iteration was a check, and on those of the kept ones that differ.
 
 Dealing files out stays for a job that has no attempt: owed checks, a search's verdict, and a leader that takes over at the very end. `holdout_rows = 0` still scores within its scan.
 

@@ -58,7 +58,48 @@ Bare TCP moved 120 to 220 MB a second between most of those machines, and 40 to 
 | Whole columns, so that no sums travel | 780 | 330 | The same |
 | Training's sums, in any order | About 200 | | Other bits than `evaluate`'s, and no engine can stand in |
 
-The second is the one to build: it keeps the bits. None was built, so a check and an end cost what they did. The check for a constant also still scores from the gateway.
+We took the second for the one to build, since it keeps the bits. It was built, and lost.
+
+### Fewer bytes, and a slower pass
+
+`weft bench simulate quarter --held-out 24576 --precision int8 --optimizer muon --average-iterations 1000` runs a pass's real schedule on idle nodes. It leaves out the reading of weights and rows.
+Real machines took two to five times as long as it says, so only its ratios mean anything. Each figure is one run, with the first seed.
+
+| Seconds for a pass | `quarter`, one core | `quarter`, four | `target`, four | `target`, 10 Gbit/s |
+|---|--:|--:|--:|--:|
+| Before | 15.6 | 6.8 | 7.4 | 1.70 |
+| **A round enters once half of the last is predicted** | **12.2** | **5.4** | **6.0** | **1.36** |
+| Once an eighth is | 12.3 | 6.0 | 5.6 | 1.22 |
+| That, with micro-batches of 256 | 11.8 | 6.0 | | |
+| Short chains alone | 27.1 | 9.3 | 10.8 | |
+| Short chains, and half a round | 26.8 | 9.2 | 10.7 | |
+| Those, with micro-batches of 256 | 23.4 | 4.5 | 6.6 | |
+| Half a round, and rows let in at a pace that we chose by hand | 10.5 | 5.3 | | |
+| Short chains, an eighth, and such a pace | 8.3 | 3.4, with micro-batches of 128 | | |
+| MB that the busiest node moves, without and with short chains | 767, 357 | 766, 357 | 775, 492 | 1,044 |
+
+The overlap is kept. It holds up to half a round more, so a job that is short of memory goes without.
+
+Short chains ("Cut a pass's layers into narrow strips", and its revert) halve the bytes, and yet take twice as long. Their nodes waited for four fifths of the time. A node serves its links before its arithmetic, and with narrow strips
+it has over three times the messages. So a layer that gets a round at the full speed of the one before does little else until that has ended, and the round crosses the layers one at a time: 10 layers of 0.9 s, three times over.
+We inferred that from the totals, and the cure bears it out: with rows let in at an even pace, the same strips win by 1.5 times. **That is the lead that is left.** It needs a pace that is measured, since one that is too quick loses half,
+and it must pay for fetching two thirds of the weights from peers, which the table leaves out. Real threads share a core more fairly than the simulator's do, so real machines may show less of either.
+
+### Three passes at one end
+
+On 400 machines a pass took 27 to 39 s, and the end of a second night's job of four minutes took 95 s. It scored its result on tonight's rows, the published version on those, and its result on the rows kept with the published version.
+
+| Change | What it gains by itself | Price |
+|---|---|---|
+| A version's losses on the rows that its last sample had too are taken over, by a digest of each stored row | Samples are the rows of lowest rank, so a table that grows by 1% changes about 1% of them. The third pass shrinks to those, and to reading the weights | 16 bytes a row on the leader, and a SHA-256 of the sample once in a job |
+| The published version is scored from a job's first commit on, if 90 s are left, and not only after its first check | The second pass leaves the end of a job that is too short for a check | That job's training runs beside the pass |
+
+Neither was timed on many machines. Running the passes at once would gain only a fill, since the links set their pace. Scoring the last version during its save would need its weights from memory, and was not built.
+
+### The check for a constant
+
+It was not among those passes. Only a model **without** a holdout gets it, and only if its training loss has not beaten a constant's, so there is no pass of the job's nodes from which it could be taken. It still scores from the gateway.
+Moving it needs an order that carries encoded rows, and an attempt that stays open for it. The gateway's way would have to stay, for a leader that takes over at the end, so nothing could be deleted.
 
 ## One way of judging
 
