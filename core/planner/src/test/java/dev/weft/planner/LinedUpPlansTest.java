@@ -15,7 +15,9 @@ import dev.weft.planner.layout.Geometry;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.LinkCosts;
 import dev.weft.planner.layout.Machine;
+import dev.weft.planner.layout.MemoryPolicy;
 import dev.weft.planner.layout.TurnWeights;
+import dev.weft.planner.schedule.ForwardSchedule;
 import dev.weft.planner.schedule.FrameScheduler;
 import dev.weft.planner.schedule.Schedule;
 import dev.weft.planner.task.Task;
@@ -107,6 +109,22 @@ final class LinedUpPlansTest {
                     .as("layers that span racks")
                     .hasSizeLessThan(3);
         }
+    }
+
+    @Test
+    void theRoundsOfAPassOverlapOnlyIfThereIsRoom() {
+        Layout roomy = plan(Geometry.DEFAULT, Collections.nCopies(44, MACHINE));
+
+        assertThat(rowsAwaited(roomy)).containsExactly(4096);
+        assertThat(rowsAwaited(roomy.with(new MemoryPolicy(0, true, true, List.of())))).containsExactly(8191);
+    }
+
+    private static List<Integer> rowsAwaited(Layout layout) {
+        return ForwardSchedule.of(layout, ITERATION, PROGRAM, 5, 3 * 8192, _ -> true).schedule().tasks().stream()
+                .filter(task -> task.work() instanceof Work.Await)
+                .map(task -> task.reads().getFirst().rect().rows().from())
+                .distinct()
+                .toList();
     }
 
     private static Layout plan(Geometry geometry, List<Machine> machines) {

@@ -4,6 +4,7 @@ import static dev.weft.acceptance.models.Models.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.LocalNode;
 import dev.weft.harness.Sql;
@@ -107,7 +108,7 @@ final class HoldoutTest {
                 "CREATE MODEL twice WITH (label = 'y', id = 'id', holdout = 'id > 3000', hidden = ARRAY[16], learning_rate = 0.05) AS TABLE turning");
         assertThat(row(sql, "TRAIN MODEL twice FOR 60 ITERATIONS")).containsEntry("published", true);
 
-        sql.execute(rows.formatted("id % 10 < 7"));
+        sql.execute(rows.formatted("n % 10 < 7"));
         Map<String, Object> second = row(sql, "TRAIN MODEL twice FOR 200 ITERATIONS");
         double onFirstRows = sql.doubleValue(
                 "SELECT log_loss FROM TABLE(evaluate(model => 'twice', version => 260, input => TABLE(first_rows)))");
@@ -115,10 +116,32 @@ final class HoldoutTest {
                 .asString()
                 .contains(String.format(
                         Locale.ROOT, "kept with the published version, version 260 has a loss of %.4g", onFirstRows));
-        String logs = LocalCluster.shared().nodes().stream().map(LocalNode::log).collect(Collectors.joining());
-        assertThat(logs.lines().filter(line -> line.contains("Version 260 of model 'twice' scored")))
+        assertThat(passesOf(260, "twice"))
                 .map(line -> line.substring(line.lastIndexOf(';')))
                 .containsExactly("; 1000 of 1000 were new to it", "; 700 of 1000 were new to it");
+    }
+
+    @Test
+    void thePublishedVersionIsScoredBeforeTheEndOfAJobThatMakesNoCheck() {
+        sql.execute("CREATE TABLE growing AS SELECT * FROM examples WHERE id % 10 > 0");
+        sql.execute("CREATE MODEL ahead WITH (%s, validate_every = 1000000) AS TABLE growing".formatted(OPTIONS));
+        assertThat(row(sql, "TRAIN MODEL ahead FOR 60 ITERATIONS")).containsEntry("published", true);
+        sql.execute("INSERT INTO growing SELECT * FROM examples WHERE id % 10 = 0");
+
+        sql.execute("TRAIN MODEL ahead FOR INTERVAL '1' HOUR WITH (wait = false, commit_every = 100)");
+        try {
+            Await.until("version 60 to be scored again", () -> passesOf(60, "ahead").size() == 2);
+        } finally {
+            sql.execute("STOP TRAINING ahead");
+        }
+        assertThat(passesOf(60, "ahead")).hasSize(2);
+    }
+
+    private static List<String> passesOf(long version, String model) {
+        return LocalCluster.shared().nodes().stream()
+                .flatMap(node -> node.log().lines())
+                .filter(line -> line.contains("Version %d of model '%s' scored".formatted(version, model)))
+                .toList();
     }
 
     @Test
