@@ -25,11 +25,10 @@ public final class Tiler {
 
     /** Cuts a matrix into tiles. A node whose share rounds to no block gets no tile. */
     public static List<Tile> tile(Shape shape, List<Share> shares, int block) {
-        return inStrips(shape.whole(), shares, stripCount(shape, shares.size(), block), block);
-    }
-
-    static List<Tile> inStrips(Rect whole, List<Share> shares, int count, int block) {
-        return cut(whole, strips(shares, count), (length, weights) -> divide(length, weights, block));
+        return cut(
+                shape.whole(),
+                strips(shares, stripCount(shape, shares.size(), block)),
+                (length, weights) -> divide(length, weights, block));
     }
 
     /** Cuts a matrix into a grid of equal tiles, for the nodes from one on. */
@@ -37,7 +36,7 @@ public final class Tiler {
         List<Share> shares = IntStream.range(0, rows * cols)
                 .mapToObj(node -> new Share(firstNode + node, 1))
                 .toList();
-        return inStrips(shape.whole(), shares, cols, block);
+        return cut(shape.whole(), strips(shares, cols), (length, weights) -> divide(length, weights, block));
     }
 
     /** @param divide cuts a length into one span for each weight */

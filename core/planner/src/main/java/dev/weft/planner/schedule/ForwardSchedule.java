@@ -4,12 +4,10 @@ import dev.weft.language.Operator;
 import dev.weft.language.Program;
 import dev.weft.language.Shape;
 import dev.weft.language.Slot;
-import dev.weft.language.Step;
 import dev.weft.planner.frame.Frame;
 import dev.weft.planner.frame.Frames;
 import dev.weft.planner.layout.Layout;
 import dev.weft.planner.layout.MemoryPolicy;
-import dev.weft.planner.layout.ShortChains;
 import dev.weft.planner.layout.Tile;
 import dev.weft.planner.layout.TurnWeights;
 import dev.weft.planner.place.OperatorPlacement;
@@ -27,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A node's tasks for predicting rows with a version on a job's nodes. The rows pass in equal <em>rounds</em>.
+ * A node's tasks for predicting rows with a version whose weights lie as a job's layout has them. The rows pass in equal <em>rounds</em>.
  * No gradient comes back to slow the first layer down, so the nodes that take rows in wait for each round's predictions instead.
  * Where there is room they wait for only half of them, so that the next round enters while this one drains.
  *
@@ -48,13 +46,11 @@ public record ForwardSchedule(Schedule schedule, Layout layout, int roundRows) {
             Layout ofJob, Frame steady, Program program, long version, int rows, IntPredicate nodes) {
         int rounds = Math.ceilDiv(rows, roundRowsMax(ofJob, steady, program, version));
         int roundRows = Math.max(Math.ceilDiv(rows, rounds), Math.max(2, ofJob.replicas()));
-        Step step = program.scoring(version, roundRows).orElseThrow();
-        Layout recut = ShortChains.of(ofJob, step, rows);
-        Layout layout = recut.withGroupRowsMax(ofJob.groupRows())
+        Layout layout = ofJob.withGroupRowsMax(ofJob.groupRows())
                 .withMicroBatch(Math.max(ofJob.microBatch(), isRoomy(ofJob) ? ROWS_MIN : 1))
                 .with(new MemoryPolicy(0, false, ofJob.thrift().repacks(), List.of()));
-        Frame frame = Frames.ofScoring(step);
-        Map<Slot, List<Tile>> weights = new FrameScheduler(recut, steady, _ -> false).resume(program, version);
+        Frame frame = Frames.ofScoring(program.scoring(version, roundRows).orElseThrow());
+        Map<Slot, List<Tile>> weights = new FrameScheduler(ofJob, steady, _ -> false).resume(program, version);
         var placement = new OperatorPlacement(frame, layout, TurnWeights.EVEN, new SlotLocations(layout), weights);
         return new ForwardSchedule(
                 TaskGenerator.lower(frame, layout, placement, outlets(frame, layout, placement, isRoomy(ofJob)), nodes),
