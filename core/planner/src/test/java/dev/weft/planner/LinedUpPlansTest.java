@@ -116,7 +116,8 @@ final class LinedUpPlansTest {
         Layout roomy = plan(Geometry.DEFAULT, Collections.nCopies(44, MACHINE));
 
         assertThat(rowsAwaited(roomy)).containsExactly(4096);
-        assertThat(rowsAwaited(roomy.with(new MemoryPolicy(0, true, true, List.of())))).containsExactly(8191);
+        assertThat(rowsAwaited(roomy.with(new MemoryPolicy(0, true, true, List.of()))))
+                .containsExactly(8191);
     }
 
     private static List<Integer> rowsAwaited(Layout layout) {

@@ -401,7 +401,8 @@ public final class ClusterValidator implements Validator {
                 }
             }
         }
-        return new Labels(digests.build(), values.build().toArray(), weights.build().toArray());
+        return new Labels(
+                digests.build(), values.build().toArray(), weights.build().toArray());
     }
 
     private List<ScoringNodes.Piece> score(ScoringNodes.Order order) {
@@ -439,7 +440,8 @@ public final class ClusterValidator implements Validator {
         int first = 0;
         for (ScoringNodes.Chosen chosen : order.chosen()) {
             byFirstRow.put(
-                    first, new Scoring(order.subject(), contents, manifest.children().get(chosen.file()), chosen));
+                    first,
+                    new Scoring(order.subject(), contents, manifest.children().get(chosen.file()), chosen));
             first += chosen.size();
         }
         LOG.info(
@@ -450,10 +452,7 @@ public final class ClusterValidator implements Validator {
             Scoring scoring = file.getValue();
             pieces.add(new ScoringNodes.Piece(
                     file.getKey(),
-                    scoreOn(
-                            scorer,
-                            scoring.file,
-                            member -> node.rpc().call(member, SCORE, scoring, SCORING_TIMEOUT))));
+                    scoreOn(scorer, scoring.file, member -> node.rpc().call(member, SCORE, scoring, SCORING_TIMEOUT))));
             answered.run();
         });
         return pieces;
@@ -486,7 +485,11 @@ public final class ClusterValidator implements Validator {
     private byte[] scoreHere(Scoring scoring) {
         double quantile = scoring.subject.model().options().quantile();
         return new HeldOutFile(
-                        scorers.of(scoring.subject), quantile, scoring.contents.columns, store.readAll(scoring.file), scoring.chosen.positions())
+                        scorers.of(scoring.subject),
+                        quantile,
+                        scoring.contents.columns,
+                        store.readAll(scoring.file),
+                        scoring.chosen.positions())
                 .losses();
     }
 

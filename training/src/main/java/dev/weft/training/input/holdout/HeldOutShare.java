@@ -128,7 +128,8 @@ final class HeldOutShare implements ScoringNodes.Share {
 
     /** Rows are asked for nearly in order, so this also fetches the next few files. */
     private HeldOutFile open(int wanted) {
-        List<FileRef> files = Lists.transform(chosen, some -> drawn.get().children().get(some.file()));
+        List<FileRef> files =
+                Lists.transform(chosen, some -> drawn.get().children().get(some.file()));
         if (!oldestFirst.containsKey(wanted)) {
             List<Integer> next = new ArrayList<>();
             long bytes = 0;
@@ -154,7 +155,8 @@ final class HeldOutShare implements ScoringNodes.Share {
                                 scorers.of(subject),
                                 quantile,
                                 columns.get(),
-                                Objects.requireNonNull(read.remove(file)), chosen.get(file).positions()));
+                                Objects.requireNonNull(read.remove(file)),
+                                chosen.get(file).positions()));
             }
             keptBytes += bytes;
         }

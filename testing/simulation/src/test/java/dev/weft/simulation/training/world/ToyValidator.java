@@ -72,7 +72,11 @@ public record ToyValidator(Store store, ScoringNodes nodes) implements Validator
 
     @Override
     public float loss(Model model, Version version, FileRef rows) {
-        var order = new ScoringNodes.Order(new Scorers.Subject(model, version), rows, List.of(new ScoringNodes.Chosen(0, new byte[] {1})), List.of());
+        var order = new ScoringNodes.Order(
+                new Scorers.Subject(model, version),
+                rows,
+                List.of(new ScoringNodes.Chosen(0, new byte[] {1})),
+                List.of());
         Optional<List<ScoringNodes.Piece>> pieces = nodes.score(order);
         World.current().count(pieces.isPresent() ? "scored in the executor" : "scored elsewhere");
         if (pieces.isPresent()) {
