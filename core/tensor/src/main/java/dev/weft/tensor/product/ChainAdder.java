@@ -30,7 +30,6 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
         }
     }
 
-    /** The library knows no shift. */
     @Override
     public boolean multiplyAndAdd(Segment segment, Matrix tile) {
         IntegerBlock rows = segment.left();
@@ -40,17 +39,16 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
         if (tile.stride() != COLS && (accumulate ? segment.first() : segment.last())) {
             ReadAhead.rows(tile, tile.cols());
         }
-        if (SegmentSums.SCALED.isEmpty()
-                || left != Quantization.UNSIGNED
+        if (SegmentSums.scaled(left).isEmpty()
                 || tile.rows() % ScaledSums.ROWS != 0
                 || tile.cols() != COLS
-                || rows.depth() != Quantization.SEGMENT
+                || rows.depth() != left.segment()
                 || (touchesTile && running.stride() != tile.stride())
                 || !ScaledSums.takes(rows.scale(segment.row()), tile.rows())
                 || !ScaledSums.takes(cols.scale(0), COLS)) {
             return false;
         }
-        SegmentSums.SCALED
+        SegmentSums.scaled(left)
                 .get()
                 .multiply(
                         rows.integers(segment.row()),
@@ -75,9 +73,8 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
 
     private boolean libraryAddsTo(Matrix tile) {
         return accumulate
-                && left == Quantization.UNSIGNED
                 && tile.rows() == ScaledSums.STRIDED_ROWS
-                && SegmentSums.SCALED.isPresent()
-                && SegmentSums.SCALED.get().addsTo(tile.stride());
+                && SegmentSums.scaled(left).isPresent()
+                && SegmentSums.scaled(left).get().addsTo(tile.stride());
     }
 }
