@@ -29,9 +29,6 @@ public final class IntegerProducts {
     /** The longest sum that is added in order. It seldom crosses more than two nodes, so a grid would only cost it precision. */
     private static final int ORDERED_TERMS_MAX = 4096;
 
-    /** A gradient waits for whole segments of rows. With fewer, too much of it would come after the batch has passed. */
-    private static final int LONG_SEGMENTS_MIN = 4;
-
     /** A grid spans 53 bits. The values that make the loss are near 1, and errors are smaller by the batch and the width. */
     private static final int FINEST_EXPONENT_OF_VALUES = -24;
 
@@ -61,16 +58,8 @@ public final class IntegerProducts {
             var product = (Operator.Product) step.operators().get(id);
             int terms = terms(product, step.operators());
             int finest = forward.get(id) ? FINEST_EXPONENT_OF_VALUES : FINEST_EXPONENT_OF_ERRORS;
-            if (product.shape().batched()) {
-                return terms > ORDERED_TERMS_MAX
-                        ? Summation.inAnyOrder(ordered.left(), Grid.of(terms, finest))
-                        : ordered;
-            }
-            return !forward.get(id)
-                            && ordered.left() == Quantization.UNSIGNED
-                            && terms >= LONG_SEGMENTS_MIN * Quantization.LONG_SEGMENT
-                            && terms % Quantization.LONG_SEGMENT == 0
-                    ? Summation.inOrder(Quantization.UNSIGNED_LONG)
+            return product.shape().batched() && terms > ORDERED_TERMS_MAX
+                    ? Summation.inAnyOrder(ordered.left(), Grid.of(terms, finest))
                     : ordered;
         });
         return summations;

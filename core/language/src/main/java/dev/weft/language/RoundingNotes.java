@@ -67,13 +67,10 @@ public final class RoundingNotes {
 
     private static Optional<String> rule(Summation summation) {
         if (summation.quantizes()) {
-            return Optional.of("A product of %s by %s, whose segments%s are %s"
+            return Optional.of("A product of %s by %s, whose segments are %s"
                     .formatted(
                             range(summation.left()),
                             range(summation.right()),
-                            summation.termAlignment() == Quantization.SEGMENT
-                                    ? ""
-                                    : " of " + summation.termAlignment() + " terms",
                             summation.anyOrder()
                                     ? "rounded to a grid and added exactly"
                                     : "added in order, in float32"));

@@ -3,7 +3,7 @@ package dev.weft.tensor;
 /**
  * How an operand of a product is rounded to small integers.
  *
- * <p>The inner index is cut into {@linkplain #segment segments}, counted from its start. In each, a row of the left operand, or a column of
+ * <p>The inner index is cut into segments of {@link #SEGMENT} terms, counted from its start. In each, a row of the left operand, or a column of
  * the right one, becomes the nearest multiples of its own {@link #scale}, with ties to even. Rounding them again changes nothing. A left
  * operand has seven bits and a right one eight, since with more some processors' sums of pairs would saturate.
  */
@@ -15,16 +15,9 @@ public enum Quantization {
     /** For any other left operand. */
     SIGNED(-63, 63),
     /** For a right operand. */
-    FULL(-127, 127),
-    /** {@link #UNSIGNED} in long segments. */
-    UNSIGNED_LONG(0, 127),
-    /** {@link #FULL} in long segments. */
-    FULL_LONG(-127, 127);
+    FULL(-127, 127);
 
     public static final int SEGMENT = 256;
-
-    /** The most terms whose sum is always exact in float32. */
-    public static final int LONG_SEGMENT = 1024;
 
     /** Two scales of at least this have a product that is not subnormal, which would be slow. */
     private static final float SCALE_MIN = 0x1p-60f;
@@ -44,15 +37,6 @@ public enum Quantization {
         this.highest = highest;
         this.halfUnitBits = (1 << 23) / (highest + 1);
         this.unit = 2f / (highest + 1);
-    }
-
-    /** How many terms share a scale. */
-    public int segment() {
-        return this == UNSIGNED_LONG || this == FULL_LONG ? LONG_SEGMENT : SEGMENT;
-    }
-
-    public boolean isForRightOperands() {
-        return this == FULL || this == FULL_LONG;
     }
 
     public int lowest() {

@@ -33,9 +33,7 @@ public record Summation(int bits, int meeting, Quantization left, Grid grid) {
             throw new IllegalArgumentException("a sum cannot be rounded to " + bits + " bits");
         }
         boolean plainChain = bits == FLOAT32_BITS && meeting == Integer.MAX_VALUE;
-        if (left.isForRightOperands()
-                || (left == Quantization.UNSIGNED_LONG && !grid.equals(Grid.NONE))
-                || (left == Quantization.NONE ? !grid.equals(Grid.NONE) : !plainChain)) {
+        if (left == Quantization.FULL || (left == Quantization.NONE ? !grid.equals(Grid.NONE) : !plainChain)) {
             throw new IllegalArgumentException("no such sum has a left operand of the kind " + left);
         }
     }
@@ -63,11 +61,7 @@ public record Summation(int bits, int meeting, Quantization left, Grid grid) {
     }
 
     public Quantization right() {
-        return switch (left) {
-            case NONE -> Quantization.NONE;
-            case UNSIGNED_LONG -> Quantization.FULL_LONG;
-            default -> Quantization.FULL;
-        };
+        return quantizes() ? Quantization.FULL : Quantization.NONE;
     }
 
     public boolean anyOrder() {
@@ -76,7 +70,7 @@ public record Summation(int bits, int meeting, Quantization left, Grid grid) {
 
     /** The multiples at which the inner index may be cut. */
     public int termAlignment() {
-        return quantizes() ? left.segment() : 1;
+        return quantizes() ? Quantization.SEGMENT : 1;
     }
 
     /** The multiples at which the columns of the right operand may be cut before it is packed. */

@@ -83,25 +83,6 @@ final class IntegerProductsTest {
         }
     }
 
-    /** The largest sums have 24 bits. The first group overwrites the window, and the second adds to it. */
-    @Test
-    void longSegments() {
-        Summation summation = Summation.inOrder(Quantization.UNSIGNED_LONG);
-        for (int highest : new int[] {-1, 16, 95}) {
-            Matrix a = highest < 0 ? Samples.of(200, 2048, (_, _) -> 127) : scattered(200, 2048, -70, highest, 1);
-            Matrix b = highest < 0
-                    ? Samples.of(2048, 300, (row, col) -> row == col ? 0 : 127)
-                    : Samples.transpose(scattered(300, 2048, -3, 16, 2));
-            Matrix c = Samples.rubbish(200, 1040).window(Rect.of(200, 300));
-            for (Span terms : List.of(new Span(0, 1024), new Span(1024, 2048))) {
-                Matrix left = a.window(new Rect(Span.of(200), terms));
-                Matrix right = b.window(new Rect(terms, Span.of(300)));
-                Products.multiply(left, false, right, false, c, terms.from() > 0, summation, terms.from());
-            }
-            assertSame(c, check(a, b, summation));
-        }
-    }
-
     /** Only weights of a megabyte are read ahead. */
     @ParameterizedTest
     @FieldSource("SUMMATIONS")

@@ -13,7 +13,7 @@ final class PlainIntegerProduct {
         final float norm;
 
         Line(Matrix matrix, int row, int term, Quantization range) {
-            double[] given = IntStream.range(term, Math.min(matrix.cols(), term + range.segment()))
+            double[] given = IntStream.range(term, Math.min(matrix.cols(), term + SEGMENT))
                     .mapToDouble(col -> matrix.get(row, col))
                     .toArray();
             double scale = scale(Arrays.stream(given).map(Math::abs).max().orElseThrow(), range);
@@ -37,12 +37,12 @@ final class PlainIntegerProduct {
     static Matrix of(Matrix a, Matrix b, Summation summation) {
         Matrix columns = Samples.transpose(b);
         double[][] sums = new double[a.rows()][b.cols()];
-        for (int term = 0; term < a.cols(); term += summation.left().segment()) {
+        for (int term = 0; term < a.cols(); term += SEGMENT) {
             for (int first = 0; first < b.cols(); first += SEGMENT) {
                 Line[] block = new Line[Math.min(SEGMENT, b.cols() - first)];
                 double squares = 0;
                 for (int col = 0; col < block.length; col++) {
-                    block[col] = new Line(columns, first + col, term, summation.right());
+                    block[col] = new Line(columns, first + col, term, Quantization.FULL);
                     squares += Float.isNaN(block[col].norm) ? 0 : (double) block[col].norm * block[col].norm;
                 }
                 float rootMeanSquare = (float) Math.sqrt(squares / block[0].values.length / block.length);

@@ -82,23 +82,4 @@ final class RoundOnceTest {
         Rehearsal rehearsal = new Rehearsal(program, 2);
         assertThat(rehearsal.run(layout, -1, threads)).isEqualTo(rehearsal.expected(-1));
     }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {"3 | layout = pipeline, micro_batch = 96", "2 | layout = grid, block = 100", "3 | layout = data"})
-    void theGradientsOfALargeBatchHaveLongSegments(int nodes, String geometry) throws IOException {
-        String text = PROGRAM.replace("#", "z[i]").replace("600", "300");
-        Program program = Precision.INT8.applyTo(ExecutorTest.bind(text, 4096, 13, 5));
-        Layout layout = Planner.plan(
-                        program,
-                        Geometry.parse("nodes = %d, %s".formatted(nodes, geometry)),
-                        Collections.nCopies(nodes, new Machine(1e11, 1, 1L << 30)),
-                        LinkCosts.LOOPBACK)
-                .layout();
-
-        assertThat(layout.grain().batch()).isEqualTo(1024);
-        Rehearsal rehearsal = new Rehearsal(program, 2);
-        assertThat(rehearsal.run(layout, -1, 1)).isEqualTo(rehearsal.expected(-1));
-    }
 }

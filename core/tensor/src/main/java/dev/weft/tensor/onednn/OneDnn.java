@@ -13,8 +13,8 @@ import jdk.incubator.vector.IntVector;
  * Multiplies bytes of 0 to 127 by bytes of -127 to 127, on the calling thread alone.
  *
  * <p>The left operand lies row by row. The right one lies in panels of {@link #PANEL} columns, each of which has its columns' first four
- * terms, then their next four, and so on. Depths and widths are one to four times {@link #PANEL}, but for the depth of a long segment, and rows are taken in a few heights.
- * So there are at most 66 shapes, whose code takes half a megabyte each.
+ * terms, then their next four, and so on. Depths and widths are one to four times {@link #PANEL}, and rows are taken in a few heights. So there
+ * are at most 51 shapes, whose code takes half a megabyte each.
  */
 public final class OneDnn {
     static final int PANEL = 64;
@@ -56,8 +56,8 @@ public final class OneDnn {
     }
 
     /** Makes and proves the products that scale their sums, if this processor has them. */
-    public Optional<ScaledSums> scaledSums(int depth) {
-        return convolves ? Optional.empty() : ScaledSums.proven(engine, depth);
+    public Optional<ScaledSums> scaledSums() {
+        return convolves ? Optional.empty() : ScaledSums.proven(engine);
     }
 
     static boolean isSlow(String implementation) {
@@ -96,7 +96,7 @@ public final class OneDnn {
     public void multiply(long left, long right, int rows, int depth, int cols, long sums) {
         int lowest = HEIGHTS[HEIGHTS.length - 1];
         long row = 0;
-        for (int height : depth >= SIDE && cols == SIDE ? HEIGHTS : HEIGHTS_AT_EDGES) {
+        for (int height : depth == SIDE && cols == SIDE ? HEIGHTS : HEIGHTS_AT_EDGES) {
             for (; row + height < rows + lowest; row += height) {
                 primitive(height, depth, cols).run(left + row * depth, right, sums + row * cols * Integer.BYTES);
             }

@@ -13,6 +13,7 @@ import java.util.Random;
 /** Tries the library on extreme values. Without VNNI it adds pairs of products in 16 bits, and says nothing when they saturate. */
 final class Proof {
     private static final int ROWS = 200;
+    private static final int DEPTH = OneDnn.SIDE;
     private static final int COLS = OneDnn.SIDE;
 
     /** Rows and columns repeat with this period, so that there are few sums to work out. */
@@ -21,8 +22,8 @@ final class Proof {
     private Proof() {}
 
     static void require(OneDnn oneDnn, int highestLeft) {
-        int[][] rows = lines(0, highestLeft, OneDnn.SIDE);
-        int[][] cols = lines(-Byte.MAX_VALUE, Byte.MAX_VALUE, OneDnn.SIDE);
+        int[][] rows = lines(0, highestLeft);
+        int[][] cols = lines(-Byte.MAX_VALUE, Byte.MAX_VALUE);
         int[][] expected = sums(rows, cols);
         int[] sums = multiply(oneDnn, rows, cols);
         for (int i = 0; i < sums.length; i++) {
@@ -42,9 +43,9 @@ final class Proof {
      * The scales span all that it takes, and the additions have to round. Without room between the rows, the first call overwrites NaNs.
      * With it, all calls add.
      */
-    static void require(Scaled scaled, int height, int depth, int stride) {
-        int[][] rows = lines(0, Byte.MAX_VALUE, depth);
-        int[][] cols = lines(-Byte.MAX_VALUE, Byte.MAX_VALUE, depth);
+    static void require(Scaled scaled, int height, int stride) {
+        int[][] rows = lines(0, Byte.MAX_VALUE);
+        int[][] cols = lines(-Byte.MAX_VALUE, Byte.MAX_VALUE);
         int[][] sums = sums(rows, cols);
         Random random = new Random(1);
         float[] expected = new float[height * COLS];
@@ -87,11 +88,10 @@ final class Proof {
     }
 
     private static int[][] sums(int[][] rows, int[][] cols) {
-        int depth = rows[0].length;
         int[][] sums = new int[KINDS][KINDS];
         for (int row = 0; row < KINDS; row++) {
             for (int col = 0; col < KINDS; col++) {
-                for (int term = 0; term < depth; term++) {
+                for (int term = 0; term < DEPTH; term++) {
                     sums[row][col] += rows[row][term] * cols[col][term];
                 }
             }
@@ -100,9 +100,9 @@ final class Proof {
     }
 
     /** Returns a line of each extreme, some that mix the extremes, and some of any values. */
-    private static int[][] lines(int lowest, int highest, int depth) {
+    private static int[][] lines(int lowest, int highest) {
         Random random = new Random(lowest);
-        int[][] lines = new int[KINDS][depth];
+        int[][] lines = new int[KINDS][DEPTH];
         Arrays.fill(lines[0], lowest);
         Arrays.fill(lines[1], highest);
         for (int kind = 2; kind < KINDS; kind++) {
@@ -113,20 +113,18 @@ final class Proof {
     }
 
     private static byte[] left(int[][] rows) {
-        int depth = rows[0].length;
-        byte[] left = new byte[ROWS * depth];
+        byte[] left = new byte[ROWS * DEPTH];
         for (int i = 0; i < left.length; i++) {
-            left[i] = (byte) rows[i / depth % KINDS][i % depth];
+            left[i] = (byte) rows[i / DEPTH % KINDS][i % DEPTH];
         }
         return left;
     }
 
     private static byte[] right(int[][] cols) {
-        int depth = cols[0].length;
-        byte[] right = new byte[depth * COLS];
+        byte[] right = new byte[DEPTH * COLS];
         for (int col = 0; col < COLS; col++) {
-            for (int term = 0; term < depth; term++) {
-                int word = col / PANEL * PANEL * depth / 4 + term / 4 * PANEL + col % PANEL;
+            for (int term = 0; term < DEPTH; term++) {
+                int word = col / PANEL * PANEL * DEPTH / 4 + term / 4 * PANEL + col % PANEL;
                 right[4 * word + term % 4] = (byte) cols[col % KINDS][term];
             }
         }
@@ -134,12 +132,11 @@ final class Proof {
     }
 
     private static int[] multiply(OneDnn oneDnn, int[][] rows, int[][] cols) {
-        int depth = rows[0].length;
         try (Arena arena = Arena.ofConfined()) {
             long panels = copy(right(cols), arena);
             MemorySegment sums = arena.allocate((long) ROWS * COLS * Integer.BYTES, Matrix.ALIGNMENT);
-            oneDnn.prepare(panels, depth, COLS);
-            oneDnn.multiply(copy(left(rows), arena), panels, ROWS, depth, COLS, sums.address());
+            oneDnn.prepare(panels, DEPTH, COLS);
+            oneDnn.multiply(copy(left(rows), arena), panels, ROWS, DEPTH, COLS, sums.address());
             return sums.toArray(Raw.INT);
         }
     }

@@ -12,7 +12,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 
 /**
- * Products of one depth and {@link OneDnn#SIDE} columns, whose sums the library scales and adds while they are in its registers. Scales are
+ * Products of {@link OneDnn#SIDE} terms and columns whose sums the library scales and adds while they are in its registers. Scales are
  * powers of two, so unless one is huge, its multiplications are exact, and its addition is the one rounding that we would have made.
  */
 public final class ScaledSums {
@@ -31,7 +31,7 @@ public final class ScaledSums {
     /** The proof of a stride takes a tile's memory. */
     private static final int STRIDE_MAX = 1 << 14;
 
-    /** A sum is below 2^24, so two such scales cannot make it overflow. */
+    /** A sum is below 2^22, so two such scales cannot make it overflow. */
     static final float SCALE_MAX = 0x1p50f;
 
     /** By whether they have the greater height, and then by whether they add. */
@@ -39,10 +39,8 @@ public final class ScaledSums {
 
     private final Map<Integer, Optional<Primitive>> byStride = new ConcurrentHashMap<>();
     private final Engine engine;
-    private final int depth;
 
-    private ScaledSums(Engine engine, int depth) {
-        this.depth = depth;
+    private ScaledSums(Engine engine) {
         this.engine = engine;
         for (int kind = 0; kind < 4; kind++) {
             primitives[kind / 2][kind % 2] = fast(ROWS << kind / 2, SIDE, kind % 2 == 1);
@@ -50,7 +48,7 @@ public final class ScaledSums {
     }
 
     private Primitive fast(int rows, int stride, boolean adds) {
-        Primitive primitive = engine.scaledProduct(rows, depth, SIDE, stride, adds);
+        Primitive primitive = engine.scaledProduct(rows, SIDE, SIDE, stride, adds);
         if (OneDnn.isSlow(primitive.implementation())) {
             throw new OneDnnException("it has no fast code for that on this processor");
         }
@@ -58,10 +56,10 @@ public final class ScaledSums {
     }
 
     /** Returns nothing if the library is slow at it on this processor, or does not get our bits. */
-    static Optional<ScaledSums> proven(Engine engine, int depth) {
+    static Optional<ScaledSums> proven(Engine engine) {
         return unlessRefused(() -> {
-            var scaled = new ScaledSums(engine, depth);
-            Proof.require(scaled::multiply, 3 * ROWS, depth, SIDE);
+            var scaled = new ScaledSums(engine);
+            Proof.require(scaled::multiply, 3 * ROWS, SIDE);
             return scaled;
         });
     }
@@ -80,7 +78,6 @@ public final class ScaledSums {
                         (left, rowScales, _, right, colScales, floats, _, _) ->
                                 primitive.run(left, right, floats, rowScales, colScales),
                         STRIDED_ROWS,
-                        depth,
                         stride);
                 return primitive;
             }));
@@ -128,7 +125,7 @@ public final class ScaledSums {
         }
         for (long row = 0; row < rows; row += 2 * ROWS) {
             primitives[rows - row > ROWS ? 1 : 0][adds ? 1 : 0].run(
-                    left + row * depth,
+                    left + row * SIDE,
                     right,
                     floats + row * SIDE * Float.BYTES,
                     rowScales + row * Float.BYTES,

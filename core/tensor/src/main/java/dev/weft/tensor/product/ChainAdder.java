@@ -30,6 +30,7 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
         }
     }
 
+    /** The library knows no shift. */
     @Override
     public boolean multiplyAndAdd(Segment segment, Matrix tile) {
         IntegerBlock rows = segment.left();
@@ -39,16 +40,17 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
         if (tile.stride() != COLS && (accumulate ? segment.first() : segment.last())) {
             ReadAhead.rows(tile, tile.cols());
         }
-        if (SegmentSums.scaled(left).isEmpty()
+        if (SegmentSums.SCALED.isEmpty()
+                || left != Quantization.UNSIGNED
                 || tile.rows() % ScaledSums.ROWS != 0
                 || tile.cols() != COLS
-                || rows.depth() != left.segment()
+                || rows.depth() != Quantization.SEGMENT
                 || (touchesTile && running.stride() != tile.stride())
                 || !ScaledSums.takes(rows.scale(segment.row()), tile.rows())
                 || !ScaledSums.takes(cols.scale(0), COLS)) {
             return false;
         }
-        SegmentSums.scaled(left)
+        SegmentSums.SCALED
                 .get()
                 .multiply(
                         rows.integers(segment.row()),
@@ -73,8 +75,9 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
 
     private boolean libraryAddsTo(Matrix tile) {
         return accumulate
+                && left == Quantization.UNSIGNED
                 && tile.rows() == ScaledSums.STRIDED_ROWS
-                && SegmentSums.scaled(left).isPresent()
-                && SegmentSums.scaled(left).get().addsTo(tile.stride());
+                && SegmentSums.SCALED.isPresent()
+                && SegmentSums.SCALED.get().addsTo(tile.stride());
     }
 }

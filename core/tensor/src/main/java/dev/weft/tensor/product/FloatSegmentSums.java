@@ -9,7 +9,6 @@ import static dev.weft.tensor.raw.Raw.INTS;
 import static dev.weft.tensor.raw.Raw.ORDER;
 import static dev.weft.tensor.raw.Raw.VECTOR_BYTES;
 import static jdk.incubator.vector.VectorOperators.ASHR;
-import static jdk.incubator.vector.VectorOperators.F2I;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
@@ -21,8 +20,11 @@ import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 
-/** Computes the sums of a segment of integers with the float32 kernel, in which they are exact, since they stay below 2^24. */
+/** Computes the sums of a segment of integers with the float32 kernel, in which they are exact, since they stay below 2^22. */
 final class FloatSegmentSums {
+    /** An integer of a magnitude below 2^22, plus this, is as much greater in its bits as in its value. */
+    private static final float OFFSET = 0x1.8p23f;
+
     private static final Scratch LEFT = new Scratch();
     private static final Scratch RIGHT = new Scratch();
 
@@ -30,29 +32,20 @@ final class FloatSegmentSums {
 
     /** Multiplies rows and panels of {@link IntegerBlock}s into {@code rows} by {@code cols} ints. */
     static void compute(long left, long right, int rows, int depth, int cols, long sums) {
-        for (int term = 0; term < depth; term += Packing.DEPTH) {
-            int terms = Math.min(Packing.DEPTH, depth - term);
-            computeSlab(left + term, right + (long) term * RUN, depth, rows, terms, cols, sums, term > 0);
-        }
-        loopToInts(sums, (long) rows * cols * Float.BYTES);
-    }
-
-    private static void computeSlab(
-            long left, long right, int lineBytes, int rows, int depth, int cols, long sums, boolean accumulate) {
         MemorySegment a = LEFT.take(Packing.leftBytes(rows, depth));
         MemorySegment b = RIGHT.take(Packing.rightBytes(depth, PANEL));
         // The floats have the first bytes of all words, then the second ones, and so on.
-        loopWiden(left, lineBytes, rows, depth, a.address(), Packing.LEFT_ROW_BYTES, depth);
+        loopWiden(left, depth, rows, depth, a.address(), Packing.LEFT_ROW_BYTES, depth);
         CacheBlocking product = new CacheBlocking(
                 new Packed(a, rows, depth, Packed.Side.LEFT, Quantization.NONE, false),
                 new Packed(b, PANEL, depth, Packed.Side.RIGHT, Quantization.NONE, false),
-                accumulate,
+                false,
                 Summation.FLOAT32,
                 0);
         int words = depth / Integer.BYTES;
         long stride = (long) cols * Float.BYTES;
         for (long col = 0; col < cols; col += PANEL) {
-            long panel = right + col / RUN * RUN * lineBytes + col % RUN * Integer.BYTES;
+            long panel = right + col / RUN * RUN * depth + col % RUN * Integer.BYTES;
             loopWiden(
                     panel,
                     RUN * Integer.BYTES,
@@ -63,6 +56,7 @@ final class FloatSegmentSums {
                     (long) words * PANEL_ROW_BYTES);
             product.multiply(Span.of(rows), Span.of(PANEL), sums + col * Float.BYTES, stride);
         }
+        loopToInts(sums, rows * stride);
     }
 
     /** Turns each word of some rows into four floats, which lie {@code apart} bytes apart. */
@@ -85,7 +79,9 @@ final class FloatSegmentSums {
     private static void loopToInts(long sums, long bytes) {
         for (long at = 0; at < bytes; at += VECTOR_BYTES) {
             FloatVector.fromMemorySegment(FLOATS, ALL, sums + at, ORDER)
-                    .convert(F2I, 0)
+                    .add(OFFSET)
+                    .reinterpretAsInts()
+                    .sub(Float.floatToRawIntBits(OFFSET))
                     .intoMemorySegment(ALL, sums + at, ORDER);
         }
     }

@@ -35,19 +35,18 @@ record IntegerBlock(long integers, int lines, int depth) {
 
     /** Returns the block of a left operand that begins at this term. */
     static IntegerBlock left(Packed operand, int term) {
-        return at(operand.data().address(), leftLines(operand.outer()), operand, term);
+        return at(operand.data().address(), leftLines(operand.outer()), operand.inner(), term);
     }
 
     /** Returns the block of a right operand that begins at this term and holds this column. */
     static IntegerBlock right(Packed operand, int term, int col) {
         int first = col / COLS * COLS;
         long start = operand.data().address() + rightBytes(operand.inner(), first);
-        return at(start, padded(Math.min(COLS, operand.outer() - first)), operand, term);
+        return at(start, padded(Math.min(COLS, operand.outer() - first)), operand.inner(), term);
     }
 
-    private static IntegerBlock at(long start, int lines, Packed operand, int term) {
-        int depth = Math.min(operand.quantization().segment(), operand.inner() - term);
-        return new IntegerBlock(start + bytes(lines, term), lines, padded(depth));
+    private static IntegerBlock at(long start, int lines, int inner, int term) {
+        return new IntegerBlock(start + bytes(lines, term), lines, padded(Math.min(SEGMENT, inner - term)));
     }
 
     static long bytes(int lines, int inner) {

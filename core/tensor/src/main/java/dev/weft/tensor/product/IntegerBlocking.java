@@ -62,19 +62,18 @@ final class IntegerBlocking {
         long rightBytes = IntegerBlock.rightBytes(right.inner(), right.outer());
         long rightEnd = right.data().address() + rightBytes;
         boolean streams = ReadAhead.WEIGHTS && rightBytes >= STREAMED_BYTES_MIN;
-        int depth = left.quantization().segment();
         for (int col = cols.from(), end; col < cols.to(); col = end) {
             end = Math.min(cols.to(), (col / COLS + 1) * COLS);
             Span tileCols = new Span((col - cols.from()) * floatsPerSum, (end - cols.from()) * floatsPerSum);
             for (int row = rows.from(); row < rows.to(); row += ROWS) {
                 Span tileRows = new Span(row, Math.min(rows.to(), row + ROWS)).shift(-rows.from());
                 Matrix tile = result.window(new Rect(tileRows, tileCols));
-                for (int term = 0; term < left.inner(); term += depth) {
+                for (int term = 0; term < left.inner(); term += SEGMENT) {
                     IntegerBlock a = IntegerBlock.left(left, term);
                     IntegerBlock b = IntegerBlock.right(right, term, col);
                     long ahead = streams && row == rows.from() ? after(b, rightEnd) : 0;
                     var segment =
-                            new Segment(sums, a, row, b, col % COLS, term == 0, term + depth >= left.inner(), ahead);
+                            new Segment(sums, a, row, b, col % COLS, term == 0, term + SEGMENT >= left.inner(), ahead);
                     if (adder.multiplyAndAdd(segment, tile)) {
                         continue;
                     }

@@ -1,5 +1,6 @@
 package dev.weft.tensor.product;
 
+import static dev.weft.tensor.Quantization.SEGMENT;
 import static dev.weft.tensor.product.IntegerBlock.COLS;
 import static dev.weft.tensor.product.IntegerBlock.RUN;
 import static dev.weft.tensor.product.IntegerBlock.padded;
@@ -30,14 +31,12 @@ final class IntegerPacking {
     private final long stride;
     private final Packed packed;
     private final Quantizer quantizer;
-    private final int segmentTerms;
 
     IntegerPacking(Values source, Packed packed) {
         this.source = source;
         this.from = source instanceof Matrix floats ? Raw.address(floats) : 0;
         this.stride = source instanceof Matrix floats ? Raw.strideBytes(floats) : 0;
         this.packed = packed;
-        this.segmentTerms = packed.quantization().segment();
         this.quantizer = new Quantizer(packed.quantization());
     }
 
@@ -46,17 +45,13 @@ final class IntegerPacking {
             leftFromColumns();
             return;
         }
-        IntegerBlock[] blocks = new IntegerBlock[Math.ceilDiv(packed.inner(), segmentTerms)];
-        Arrays.setAll(blocks, segment -> IntegerBlock.left(packed, segment * segmentTerms));
+        IntegerBlock[] blocks = new IntegerBlock[Math.ceilDiv(packed.inner(), SEGMENT)];
+        Arrays.setAll(blocks, segment -> IntegerBlock.left(packed, segment * SEGMENT));
         for (int row = 0; row < packed.outer(); row++) {
             scaleRow(row, blocks, row);
             for (int segment = 0; segment < blocks.length; segment++) {
                 quantizer.roundRow(
-                        paddedRow(row, segment * segmentTerms),
-                        blocks[segment].integers(row),
-                        blocks[segment],
-                        row,
-                        false);
+                        paddedRow(row, segment * SEGMENT), blocks[segment].integers(row), blocks[segment], row, false);
             }
         }
     }
@@ -64,13 +59,13 @@ final class IntegerPacking {
     /** All of a row's scales are found first, so that reading it from memory does not wait for each. */
     private void scaleRow(int row, IntegerBlock[] blocks, int line) {
         for (int segment = 0; segment < blocks.length; segment++) {
-            quantizer.scaleRow(paddedRow(row, segment * segmentTerms), blocks[segment], line);
+            quantizer.scaleRow(paddedRow(row, segment * SEGMENT), blocks[segment], line);
         }
     }
 
     private void leftFromColumns() {
-        long words = WORDS.take(IntegerBlock.bytes(COLS, segmentTerms)).address();
-        for (int term = 0; term < packed.inner(); term += segmentTerms) {
+        long words = WORDS.take(IntegerBlock.bytes(COLS, SEGMENT)).address();
+        for (int term = 0; term < packed.inner(); term += SEGMENT) {
             IntegerBlock block = IntegerBlock.left(packed, term);
             for (int first = 0; first < packed.outer(); first += COLS) {
                 int lines = Math.min(COLS, packed.outer() - first);
@@ -92,7 +87,7 @@ final class IntegerPacking {
         for (int first = 0; transpose && first < packed.outer(); first += BAND) {
             rightFromRows(first, Math.min(BAND, packed.outer() - first));
         }
-        for (int term = 0; term < packed.inner(); term += segmentTerms) {
+        for (int term = 0; term < packed.inner(); term += SEGMENT) {
             for (int first = 0; first < packed.outer(); first += COLS) {
                 IntegerBlock block = IntegerBlock.right(packed, term, first);
                 if (!transpose) {
@@ -107,18 +102,18 @@ final class IntegerPacking {
     private void rightFromRows(int first, int lines) {
         long lineBytes = (long) padded(packed.inner()) + Matrix.ALIGNMENT;
         long words = WORDS.take(BAND * lineBytes).address();
-        IntegerBlock[] blocks = new IntegerBlock[Math.ceilDiv(packed.inner(), segmentTerms)];
-        Arrays.setAll(blocks, segment -> IntegerBlock.right(packed, segment * segmentTerms, first));
+        IntegerBlock[] blocks = new IntegerBlock[Math.ceilDiv(packed.inner(), SEGMENT)];
+        Arrays.setAll(blocks, segment -> IntegerBlock.right(packed, segment * SEGMENT, first));
         for (int line = 0; line < lines; line++) {
             scaleRow(first + line, blocks, first % COLS + line);
-            for (int term = 0; term < packed.inner(); term += segmentTerms) {
+            for (int term = 0; term < packed.inner(); term += SEGMENT) {
                 long to = words + line * lineBytes + term;
                 quantizer.roundRow(
-                        paddedRow(first + line, term), to, blocks[term / segmentTerms], first % COLS + line, false);
+                        paddedRow(first + line, term), to, blocks[term / SEGMENT], first % COLS + line, false);
             }
         }
-        for (int term = 0; term < packed.inner(); term += segmentTerms) {
-            IntegerBlock block = blocks[term / segmentTerms];
+        for (int term = 0; term < packed.inner(); term += SEGMENT) {
+            IntegerBlock block = blocks[term / SEGMENT];
             long to = block.integers(first % COLS / RUN * RUN) + (long) (first % RUN) * Integer.BYTES;
             Transposes.copy(words + term, lineBytes, BAND, block.depth() / 4, to, PANEL_ROW_BYTES, 0);
         }
@@ -160,7 +155,7 @@ final class IntegerPacking {
     }
 
     private int depthAt(int term) {
-        return Math.min(segmentTerms, packed.inner() - term);
+        return Math.min(SEGMENT, packed.inner() - term);
     }
 
     private static void summarize(IntegerBlock block, int depth, int cols) {

@@ -53,7 +53,7 @@ final class Quantizer {
     Quantizer(Quantization quantization) {
         this.quantization = quantization;
         this.lowest = quantization.lowest();
-        this.flipped = quantization.isForRightOperands() ? 0x80808080 : 0;
+        this.flipped = quantization == Quantization.FULL ? 0x80808080 : 0;
         this.raised = quantization == Quantization.SIGNED ? IntegerBlock.SHIFT * EACH_BYTE : flipped;
     }
 

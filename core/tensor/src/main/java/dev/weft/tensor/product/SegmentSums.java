@@ -1,6 +1,5 @@
 package dev.weft.tensor.product;
 
-import dev.weft.tensor.Quantization;
 import dev.weft.tensor.onednn.OneDnn;
 import dev.weft.tensor.onednn.OneDnnException;
 import dev.weft.tensor.onednn.ScaledSums;
@@ -14,31 +13,13 @@ public final class SegmentSums {
 
     private static final Optional<OneDnn> LIBRARY = open();
 
-    private static final Optional<ScaledSums> SCALED = scaledSums(Quantization.SEGMENT);
-
-    /** Only a node that trains on large batches pays for this code. */
-    private static final class LongSegments {
-        static final Optional<ScaledSums> SCALED = scaledSums(Quantization.LONG_SEGMENT);
-    }
+    static final Optional<ScaledSums> SCALED = LIBRARY.flatMap(OneDnn::scaledSums);
 
     private SegmentSums() {}
 
     /** Returns {@code java}, or {@code onednn} and the instructions that it uses. */
     public static String source() {
         return LIBRARY.map(library -> "onednn " + library.instructions()).orElse("java");
-    }
-
-    /** The library's products that scale the sums of such a left operand's whole segments. It knows no shift. */
-    static Optional<ScaledSums> scaled(Quantization left) {
-        return switch (left) {
-            case UNSIGNED -> SCALED;
-            case UNSIGNED_LONG -> LongSegments.SCALED;
-            default -> Optional.empty();
-        };
-    }
-
-    private static Optional<ScaledSums> scaledSums(int depth) {
-        return LIBRARY.flatMap(library -> library.scaledSums(depth));
     }
 
     /** Finishes the packing of a right block. */

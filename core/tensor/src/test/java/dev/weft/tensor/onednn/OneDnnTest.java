@@ -77,14 +77,13 @@ final class OneDnnTest {
     @Test
     void itScalesSumsWhereItHasVnni() {
         OneDnn library = OneDnn.open();
-        assertThat(library.scaledSums(OneDnn.SIDE).isPresent()
-                        || !library.instructions().startsWith("avx512_core_vnni"))
+        assertThat(library.scaledSums().isPresent() || !library.instructions().startsWith("avx512_core_vnni"))
                 .isTrue();
     }
 
     @Test
     void itKeepsCodeForOnlyAFewStrides() {
-        OneDnn.open().scaledSums(OneDnn.SIDE).ifPresent(scaled -> {
+        OneDnn.open().scaledSums().ifPresent(scaled -> {
             for (int round = 0; round < 2; round++) {
                 for (int count = 0; count <= ScaledSums.STRIDES_MAX; count++) {
                     assertThat(scaled.addsTo(ScaledSums.STRIDE_MIN + 16 * count))
