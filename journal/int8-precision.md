@@ -125,7 +125,7 @@ The last two rows remain: the grid has no bits to spare, and rounding leaves a f
 
 ## Longer segments for gradients
 
-A gradient could have segments of 1,024 rows, and so scale its sums a quarter as often. **That is not built.** These trials say that it would pay.
+A gradient could have segments of 1,024 rows, and so scale its sums a quarter as often. **We built that, and took it out again.** These first trials said that it would pay.
 
 | A gradient of 2,816 by 4,608 from packed operands, on a busy Zen 5 | Billions of operations a second |
 |---|--:|
@@ -135,4 +135,36 @@ A gradient could have segments of 1,024 rows, and so scale its sums a quarter as
 
 Gradients are a third of the products, so a node would gain about 4%, less whatever packing loses when a block no longer fits the cache. The simulator gives `quarter` 1.43 s an iteration with groups of either size.
 In [the trial of Muon's tiles](muon-on-tiles.md#does-it-learn-as-well), operands that were rounded in such segments needed 1.00, 0.99 and 0.99 times the rows, over three seeds.
-The length would have to become part of a summation and of a packed operand, and the sums without oneDNN would need 24 bits, where they now have 22.
+
+The commit "Try segments of 1,024 rows for the gradients of large batches" makes the length part of the quantization, so one set of kernels serves both. It applies where the left operand is unsigned and the batch is four or more whole segments.
+A pipeline, a grid and replicas had the interpreter's bits. This is a gradient of 2,048 by 2,048 over 1,024 rows, from rounded rows and with its sums in memory, on a busy Xeon (model 207, without AMX). The three took turns, 120 times each.
+
+| Median ms of the thread's time | VNNI: packing | Product | Held to AVX2: packing | Product |
+|---|--:|--:|--:|--:|
+| Groups of 512 rows | 1.96 | 18.86 | 2.60 | 61.08 |
+| Groups of 1,024 | 1.99 | 16.92 | 2.65 | 58.97 |
+| The same in one segment | 2.01 | 15.63 | 2.81 | 55.42 |
+
+We had feared for the packing, which lost next to nothing. But the planner takes groups of 1,024 already where it has room, so the segments themselves gain 5 to 7% of a gradient, which we put at 2% of a job. No job was timed.
+The simulator, which knows the new groups and not the kernel's gain, kept `desk`, `quarter`, `full` and `target` within 0.01 s an iteration.
+
+Even classes learn no worse. Weft trained four layers of 256 on *text* with 1.5 million rows, for 2,000 steps of 4,096, with the default optimizer and a decaying rate. The last curves are so flat that their ratios mean little.
+
+| Seed | Held-out loss, before and after | Rows, at step 500 | 1,000 | 1,500 |
+|--:|---|--:|--:|--:|
+| 1 | 1.4642, 1.4601 | 0.98 | 0.99 | 0.95 |
+| 2 | 1.4651, 1.4619 | 1.00 | 0.98 | 0.93 |
+| 3 | 1.4616, 1.4548 | 0.99 | 0.96 | 0.88 |
+
+**It lost for two reasons.** A group can no longer shrink to 256 rows when memory is short, and the choice cannot follow the memory, since bits must not. These are the planner's answers for eleven layers with SGD, in seconds an iteration:
+
+| Width, nodes, and each one's budget | Segments of 256 | Of 1,024 |
+|---|---|---|
+| 2,048; 8; 60 or 80 MB | 0.84 and 0.73, with spilling | Refused |
+| The same with 100 MB | 0.69 | 0.82, with spilling |
+| The same with 1,600 MB | 0.63 | 0.63 |
+| 6,110; 25; 150 or 190 MB | 7.28 and 3.75, with spilling | Refused |
+| The same with 240 MB | 3.50 | 3.95, with spilling |
+
+So some stored models could not have trained on. And on the same day we found that small errors round to zero beside a rare label's large one in the same segment, which biases its predicted rate. Four times as many rows would share that scale.
+The trial above has no such label, and could not have shown it.

@@ -93,8 +93,24 @@ So a node gains 2% there, or 5% with AVX2. We had hoped for 0.35 ns each way.
 
 **The first version was slower than the doubles.** A block has room for doubles, so its floats are followed by a gap of 1 kB, and the processor's prefetcher gives up. What remains is mostly the unary levels, six or seven for each block, of which the last ask few bytes.
 
-**Choosing the code by the link no longer pays,** on paper. Sixteen plain bits would save about 1 ns a sum, and cost one byte more, or 1.5 if gated. That wins only below 1 ns a byte, which is within one machine, and grids are seldom there.
 Rounded rows still go as plain bytes below 2 ns a byte. Coding them would save 1% of a node's time at 1.5 ns.
+
+## Choosing the code by the link
+
+On paper, sixteen plain bits would save about 1 ns a sum, and cost one byte more, or 1.5 if gated. We first left it at that, since grids are seldom within one machine. Then we built it and measured.
+A message of 128 by 1,024 sums was coded, sent through a loopback socket, decoded and added, all by one thread and from the cache, on a busy Xeon (model 207). Each figure is the median of 2,000 turns, in ns a sum, and a second process agreed within 0.02.
+
+| | Bits | Encode | Socket | Decode | All | All, held to AVX2 |
+|---|--:|--:|--:|--:|--:|--:|
+| Rice's code | 7.82 | 0.84 | 0.17 | 1.06 | 2.07 | 3.39 |
+| The same, gated | 3.90 | 0.87 | 0.10 | 1.08 | 2.05 | 3.34 |
+| **Plain, gated or not** | 16.25 | 0.24 | 0.33 | 0.36 | 0.94 | 1.07 |
+
+So plain sums win below 1.2 ns a byte, or 0.9 if gated, and below 2.4 and 1.6 with AVX2. They go plain where a byte costs at most 100 operations of float32, which is about 0.7 ns.
+The bound at which rounded rows go plain, 2 ns, would have been simpler, but it takes in an ordinary network of 10 Gbit/s, where plain sums lose. So there is a fourth effort.
+
+Each block says which form it has, and one that is ragged or needs more than 16 bits keeps Rice's code. A plain block ignores the gate, since the sums that it closes are dropped later anyway. No result changes.
+**This helps only sums of over 4,096 terms that are split within one machine, or on links as cheap.** We put the gain there at 2% of a job, which is below what we can time. Between the real machines nothing changes.
 
 ## One bit less, in long runs
 

@@ -34,7 +34,7 @@ final class IntegerFormsTest {
             Matrix gate = trial % 3 == 0 ? anyGate(rows, cols) : null;
             MemorySegment message = roomFor(values);
             long length =
-                    MatrixCodec.encode(values, gate, List.of(Effort.values()).get(trial / 3 % 3), message);
+                    MatrixCodec.encode(values, gate, List.of(Effort.values()).get(trial / 3 % 4), message);
             Matrix decoded = floats(rows, cols, () -> 5);
             MatrixCodec.decode(message.asSlice(0, length), decoded);
 
@@ -61,13 +61,21 @@ final class IntegerFormsTest {
             Matrix sums = sums(rows, cols, sent);
             Matrix gate = trial % 3 == 0 ? anyGate(rows, cols) : null;
             MemorySegment message = roomFor(sums);
-            long length = MatrixCodec.encodeSums(sums, trial % 2 == 0 ? gate : rounded(gate), message);
+            long length = MatrixCodec.encodeSums(sums, trial % 2 == 0 ? gate : rounded(gate), Effort.TIGHT, message);
             Matrix decoded = sums(rows, cols, () -> held);
             MatrixCodec.decodeSums(message.asSlice(0, length), trial % 4 < 2 ? gate : rounded(gate), decoded);
 
             double[] expected = new double[sent.length];
             Arrays.setAll(expected, i -> held + (gate == null || gate.get(i / cols, i % cols) > 0 ? sent[i] : 0));
             assertThat(valuesOf(decoded)).as("trial %d", trial).isEqualTo(expected);
+
+            length = MatrixCodec.encodeSums(sums, gate, Effort.SPARSE, message);
+            Matrix plain = sums(rows, cols, () -> held);
+            MatrixCodec.decodeSums(message.asSlice(0, length), gate, plain);
+            double[] arrived = valuesOf(plain);
+            // A sum whose gate is closed may have been sent.
+            Arrays.setAll(expected, i -> Double.compare(arrived[i], expected[i]) == 0 ? expected[i] : held + sent[i]);
+            assertThat(arrived).as("plain, in trial %d", trial).isEqualTo(expected);
         }
     }
 
@@ -93,10 +101,25 @@ final class IntegerFormsTest {
         double bytesOfABit = 32 * 1024 / 8.0;
         Matrix gate = floats(32, 1024, random::nextGaussian);
 
-        assertThat(MatrixCodec.encodeSums(sums, null, roomFor(sums)) / bytesOfABit)
+        assertThat(MatrixCodec.encodeSums(sums, null, Effort.CODED_SUMS, roomFor(sums)) / bytesOfABit)
                 .isLessThan(entropy + 0.3);
-        assertThat(MatrixCodec.encodeSums(sums, gate, roomFor(sums)) / bytesOfABit)
+        assertThat(MatrixCodec.encodeSums(sums, gate, Effort.CODED_SUMS, roomFor(sums)) / bytesOfABit)
                 .isLessThan(entropy / 2 + 0.2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -32_768, 32_767, 32_768, -32_769})
+    void onCheapLinksSumsTakeSixteenBitsIfTheyFit(int extreme) {
+        Matrix sums = sums(8, 512, () -> random.nextInt(20) == 0 ? extreme : random.nextInt(-1, 2));
+        MemorySegment message = roomFor(sums);
+        long length = MatrixCodec.encodeSums(sums, null, Effort.SPARSE, message);
+        Matrix decoded = sums(8, 512, () -> 0);
+        MatrixCodec.decodeSums(message.asSlice(0, length), null, decoded);
+
+        assertThat(valuesOf(decoded)).isEqualTo(valuesOf(sums));
+        if (extreme == (short) extreme) {
+            assertThat(8.0 * length / (8 * 512)).isBetween(16.0, 16.5);
+        }
     }
 
     @Test
@@ -109,19 +132,19 @@ final class IntegerFormsTest {
     @Test
     void damageIsRefusedOrStaysWithinTheMatrix() {
         Matrix values = floats(3, 300, () -> Math.max(0, Math.rint(28 * random.nextGaussian())));
-        Matrix sums = sums(3, 150, () -> random.nextInt(-500, 500));
+        Matrix sums = sums(3, 300, () -> random.nextInt(-500, 500));
         int refused = 0;
         for (int trial = 0; trial < 2000; trial++) {
             boolean ofSums = trial % 2 == 0;
-            MemorySegment room = roomFor(values);
+            MemorySegment room = roomFor(sums);
             MemorySegment message = room.asSlice(
                     0,
                     ofSums
-                            ? MatrixCodec.encodeSums(sums, null, room)
+                            ? MatrixCodec.encodeSums(sums, null, trial % 8 < 4 ? Effort.TIGHT : Effort.SPARSE, room)
                             : MatrixCodec.encode(values, null, Effort.TIGHT, room));
             message.set(JAVA_BYTE, random.nextLong(trial % 4 < 2 ? 40 : message.byteSize()), (byte) random.nextInt());
-            Matrix frame = Matrix.zeros(4, 400);
-            Matrix out = new Matrix(frame.data(), 3, 300, 400);
+            Matrix frame = Matrix.zeros(4, 700);
+            Matrix out = new Matrix(frame.data(), 3, ofSums ? 600 : 300, 700);
             try {
                 if (ofSums) {
                     MatrixCodec.decodeSums(message, null, out);
@@ -132,7 +155,7 @@ final class IntegerFormsTest {
                 refused++;
             }
             out.clear();
-            assertThat(frame.data().mismatch(Matrix.zeros(4, 400).data())).isEqualTo(-1);
+            assertThat(frame.data().mismatch(Matrix.zeros(4, 700).data())).isEqualTo(-1);
         }
         assertThat(refused).isGreaterThan(500);
     }

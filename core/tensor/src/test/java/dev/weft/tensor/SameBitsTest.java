@@ -85,7 +85,7 @@ final class SameBitsTest {
             Summation summation = Summation.inAnyOrder(Quantization.SIGNED, Grid.of(11));
             Products.multiplyPartial(x.window(Rect.of(2, 11)), false, wide, false, sums, false, summation, 0);
             MemorySegment buffer = Samples.dirty(MatrixCodec.maxBytes(2, 4 * COLS));
-            long length = MatrixCodec.encodeSums(sums, gate, buffer);
+            long length = MatrixCodec.encodeSums(sums, gate, MatrixCodec.Effort.TIGHT, buffer);
             MatrixCodec.decodeSums(buffer, gate, sums);
             digest += Arrays.hashCode(buffer.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
             Matrix doubled = Matrix.zeros(2, 2 * COLS);
@@ -160,7 +160,7 @@ final class SameBitsTest {
         private static long sent(Matrix values, Matrix someGate, long digest) {
             Matrix received = Matrix.zeros(ROWS, COLS);
             MemorySegment buffer = Samples.dirty(MatrixCodec.maxBytes(ROWS, COLS));
-            for (MatrixCodec.Effort effort : MatrixCodec.Effort.values()) {
+            for (MatrixCodec.Effort effort : EnumSet.complementOf(EnumSet.of(MatrixCodec.Effort.CODED_SUMS))) {
                 for (Matrix gate : Arrays.asList(null, someGate)) {
                     long length = MatrixCodec.encode(values, gate, effort, buffer);
                     MatrixCodec.decode(buffer, received);

@@ -113,8 +113,11 @@ final class WarmUpTest {
         Summation signed = Summation.inOrder(Quantization.SIGNED);
         check("signed integers" + shape, () -> Products.multiply(x, false, w, false, z, false, signed, 0));
         MemorySegment message = bytes(MatrixCodec.maxBytes(sums.rows(), sums.cols()));
-        check("coding them" + shape, () -> MatrixCodec.encodeSums(sums, null, message));
-        check("decoding them" + shape, () -> MatrixCodec.decodeSums(message, null, sums));
+        for (MatrixCodec.Effort effort : List.of(MatrixCodec.Effort.SPARSE, MatrixCodec.Effort.TIGHT)) {
+            Products.multiplyPartial(x, false, w, false, sums, false, inAnyOrder, 0);
+            check("coding them " + effort + shape, () -> MatrixCodec.encodeSums(sums, null, effort, message));
+            check("decoding them " + effort + shape, () -> MatrixCodec.decodeSums(message, null, sums));
+        }
         check("adding them" + shape, () -> PartialSums.add(sums, sums));
         check("finishing them" + shape, () -> PartialSums.finish(sums, z));
     }

@@ -380,7 +380,7 @@ final class ComputeThread {
             Matrix sums = read(pass, accesses.getFirst());
             Values gate = accesses.size() > 1 ? readAsHeld(pass, accesses.get(1)) : null;
             block = pool.allocate(MatrixCodec.maxBytes(sums.rows(), sums.cols()));
-            written = MatrixCodec.encodeSums(sums, gate, block.memory());
+            written = MatrixCodec.encodeSums(sums, gate, effort, block.memory());
         } else if (readAsHeld(pass, accesses.getFirst()) instanceof RoundedRows rounded && rounded.isSelfContained()) {
             block = pool.allocate(MatrixCodec.maxBytes(rounded));
             written = MatrixCodec.encode(rounded, effort, block.memory());

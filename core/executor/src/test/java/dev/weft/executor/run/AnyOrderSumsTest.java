@@ -45,6 +45,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,10 +79,12 @@ final class AnyOrderSumsTest {
         ShortOfMemoryTest.checkAnyThrift(program, random);
     }
 
-    @Test
-    void whenNodesTakeTurnsAndLeaveOutWhatAGateCloses() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, SPARSE", "3, CODED_SUMS"})
+    void whenNodesTakeTurnsAndLeaveOutWhatAGateCloses(int price, MatrixCodec.Effort wire) throws IOException {
         Program program = network(List.of(800, 800, 800), Activation.RELU, NetworkDesign.PLAIN, 290);
-        Layout layout = layout(program, 13, 4);
+        Layout layout = layout(program, 13, 4, LinkCosts.LOOPBACK.times(price));
+        assertThat(layout.wire()).isEqualTo(wire);
         assertThat(tasks(program, layout))
                 .anyMatch(task -> task.work() instanceof Work.Receive
                         && !task.turns().isAll()

@@ -152,7 +152,10 @@ public final class Estimator {
                 tally.network += seconds;
                 // Partial sums reach their owner together, and it takes them in one after another.
                 double queueing = receive.continues()
-                        ? (seconds + flopsOfHop(task.share(layout) * bytesOfSums(task), slices) / 2 / machine.flops())
+                        ? (seconds
+                                        + flopsOfHop(task.share(layout) * bytesOfSums(task, layout.wire()), slices)
+                                                / 2
+                                                / machine.flops())
                                 / slices
                         : 0;
                 trip.receive(task, receive.transfer(), queueing / machine.cores());
@@ -320,7 +323,7 @@ public final class Estimator {
     /** What a send is expected to write to its socket, if it has all turns. */
     public static double bytes(Task send, MatrixCodec.Effort wire) {
         if (send.reads().getFirst().wide()) {
-            return bytesOfSums(send);
+            return bytesOfSums(send, wire);
         }
         ValueProperties.Form form = ((Work.Send) send.work()).form();
         if (form.integers()) {
@@ -335,10 +338,11 @@ public final class Estimator {
         return send.reads().getFirst().rect().elements() * bits / Byte.SIZE;
     }
 
-    /** The bytes of the partial sums that a task sends or receives. Both ends have any gate, which is taken to close half of them. */
-    private static double bytesOfSums(Task task) {
+    /** The bytes of the partial sums that a task sends or receives. Both ends have any gate, which is taken to close half of those that are coded. */
+    private static double bytesOfSums(Task task, MatrixCodec.Effort wire) {
         List<View> views = task.views();
-        return views.getFirst().elements() * BITS_PER_SUM / Byte.SIZE / (views.size() > 1 ? 2 : 1);
+        double bits = wire.codesSums() ? BITS_PER_SUM / (views.size() > 1 ? 2 : 1) : Short.SIZE;
+        return views.getFirst().elements() * bits / Byte.SIZE;
     }
 
     private double flopsOfHop(double bytes, int messages) {

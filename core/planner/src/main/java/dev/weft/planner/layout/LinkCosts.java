@@ -32,6 +32,9 @@ public record LinkCosts(double flopsPerByte, double flopsPerMessage, double late
         if (areDear()) {
             return MatrixCodec.Effort.TIGHT;
         }
+        if (flopsPerByte > 100) {
+            return MatrixCodec.Effort.CODED_SUMS;
+        }
         return flopsPerByte > 25 ? MatrixCodec.Effort.SPARSE : MatrixCodec.Effort.PLAIN;
     }
 }

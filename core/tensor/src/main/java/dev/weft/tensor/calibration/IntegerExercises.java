@@ -122,7 +122,9 @@ final class IntegerExercises {
             MatrixCodec.decode(message, decoded);
             Products.multiplyPartial(left, Span.of(6), right, Span.of(cols), sums, false, IN_ANY_ORDER, 0);
             for (Values gate : Arrays.asList(null, rounded, floats)) {
-                MatrixCodec.encodeSums(sums, gate, message);
+                MatrixCodec.encodeSums(sums, gate, MatrixCodec.Effort.TIGHT, message);
+                MatrixCodec.decodeSums(message, gate, sums);
+                MatrixCodec.encodeSums(sums, gate, MatrixCodec.Effort.SPARSE, message);
                 MatrixCodec.decodeSums(message, gate, sums);
             }
         };

@@ -28,8 +28,14 @@ public final class MatrixCodec {
         PLAIN,
         /** Leaves out zeros. */
         SPARSE,
-        /** Also shortens signs and exponents. */
-        TIGHT
+        /** Also codes partial sums, which otherwise take 16 bits. */
+        CODED_SUMS,
+        /** Also shortens signs and exponents, and codes rounded rows. */
+        TIGHT;
+
+        public boolean codesSums() {
+            return compareTo(CODED_SUMS) >= 0;
+        }
     }
 
     /** The order is part of the format. */
@@ -84,7 +90,7 @@ public final class MatrixCodec {
                 in.copyTo(plain(out, in));
                 yield writeHeader(Form.PLAIN, in, plainLength(in), out);
             }
-            case SPARSE -> writeHeader(Form.SPARSE, in, Bitmaps.encode(in, gate, body) - start, out);
+            case SPARSE, CODED_SUMS -> writeHeader(Form.SPARSE, in, Bitmaps.encode(in, gate, body) - start, out);
             case TIGHT -> writeHeader(Form.TIGHT, in, TightRows.encode(in, gate, body) - start, out);
         };
     }
@@ -131,13 +137,13 @@ public final class MatrixCodec {
     /**
      * Writes a message of {@link PartialSums}.
      *
-     * @param gate if not null, it has a column for each sum, and those whose gate is not above zero are left out
+     * @param gate if not null, it has a column for each sum, and those whose gate is not above zero may be left out
      */
-    public static long encodeSums(Matrix sums, @Nullable Values gate, MemorySegment out) {
+    public static long encodeSums(Matrix sums, @Nullable Values gate, Effort effort, MemorySegment out) {
         long room = Math.toIntExact(maxBytes(sums.rows(), sums.cols()));
         long start = Raw.address(out, room);
-        long end =
-                new SumRows(sums, gate, RiceCode.writing(start + HEADER_BYTES, start + room, sums.cols() / 2)).encode();
+        long end = new SumRows(sums, gate, RiceCode.writing(start + HEADER_BYTES, start + room, sums.cols() / 2))
+                .encode(!effort.codesSums());
         Reference.reachabilityFence(gate);
         return writeHeader(Form.SUMS, sums, end - start, out);
     }

@@ -123,6 +123,17 @@ final class RiceCode {
         return value;
     }
 
+    /** Returns where so many plain bytes lie, which are whole longs. */
+    long skip(int bytes, boolean writing) {
+        long from = start + Math.ceilDiv(position, Long.SIZE) * Long.BYTES;
+        position = (from + bytes - start) * Byte.SIZE;
+        MatrixCodec.requireRoom(position, limit);
+        if (writing) {
+            ALL.set(LONG, from + bytes, 0);
+        }
+        return from;
+    }
+
     /** Returns the end of the message. */
     long finish() {
         long end = start + Math.ceilDiv(position, Byte.SIZE);

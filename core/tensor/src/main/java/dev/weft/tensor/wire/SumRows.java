@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A block's multiples of its unit are folded into 0, -1, 1, -2 and so on. Their highest seven bits make the code's bytes, and any <i>further</i>
  * bits go before those, as they are. The header has the unit's exponent, and the numbers of low bits and of further bits.
+ *
+ * <p>Where bytes are cheap, a whole block whose folded multiples fit 16 bits goes as those, whatever its gate. See journal/integers-on-the-wire.md.
  */
 final class SumRows {
     private static final int HEADER_BITS = 16;
@@ -47,6 +49,9 @@ final class SumRows {
     // These stand in place of the number of further bits.
     private static final int ZEROS = FURTHER_MAX + 1;
     private static final int DOUBLES = FURTHER_MAX + 2;
+
+    /** This stands in place of the number of low bits, which is never so high. */
+    private static final int SHORTS = BITS;
 
     private static final float ROUNDER = 0x1.8p23f;
     private static final int ROUNDER_BITS = Float.floatToRawIntBits(ROUNDER);
@@ -77,13 +82,17 @@ final class SumRows {
         }
     }
 
-    long encode() {
+    /** @param plain whether bytes are cheap */
+    long encode(boolean plain) {
         for (int row = 0; row < sums.rows(); row++) {
             loopTouch(start + sums.byteOffset(row, 0));
             for (int col = 0; col < cols; col += SEGMENT) {
                 int width = Math.min(SEGMENT, cols - col);
-                open(row, col, width);
-                encodeBlock(start + sums.byteOffset(row, 2 * col), width);
+                long block = start + sums.byteOffset(row, 2 * col);
+                if (!(plain && width == SEGMENT && encodeShorts(block))) {
+                    open(row, col, width);
+                    encodeBlock(block, width);
+                }
             }
         }
         return code.finish();
@@ -95,8 +104,15 @@ final class SumRows {
             loopTouch(start + sums.byteOffset(row, 0));
             for (int col = 0; col < cols; col += SEGMENT) {
                 int width = Math.min(SEGMENT, cols - col);
-                open(row, col, width);
-                decodeBlock(start + sums.byteOffset(row, 2 * col), width);
+                long block = start + sums.byteOffset(row, 2 * col);
+                int header = (int) code.read(HEADER_BITS);
+                if (width == SEGMENT && (header >>> LOW_BITS_SHIFT & BITS) == SHORTS) {
+                    loopUnpack(code.skip(SEGMENT * Short.BYTES, false));
+                    addFolded(header, block, width);
+                } else {
+                    open(row, col, width);
+                    decodeBlock(header, block, width);
+                }
             }
         }
         code.requireEnd();
@@ -168,8 +184,7 @@ final class SumRows {
         }
     }
 
-    private void decodeBlock(long block, int width) {
-        int header = (int) code.read(HEADER_BITS);
+    private void decodeBlock(int header, long block, int width) {
         int further = header >>> FURTHER_SHIFT;
         if (further == DOUBLES) {
             decodeDoubles(block, width);
@@ -179,9 +194,48 @@ final class SumRows {
                 readBits(bit, Math.min(BITS, further - bit), 0);
             }
             readBits(further, header >>> LOW_BITS_SHIFT & BITS, ALL_LEVELS);
-            float unit = Float.intBitsToFloat((header & 0xff) << EXPONENT_SHIFT);
-            loopUnfold(unit);
-            PartialSums.putFloats(values, unit, unit * (1 << further + BITS - 1), block, width, true);
+            addFolded(header, block, width);
+        }
+    }
+
+    private void addFolded(int header, long block, int width) {
+        float unit = Float.intBitsToFloat((header & 0xff) << EXPONENT_SHIFT);
+        loopUnfold(unit);
+        PartialSums.putFloats(values, unit, unit * (1 << (header >>> FURTHER_SHIFT) + BITS - 1), block, width, true);
+    }
+
+    private boolean encodeShorts(long block) {
+        if (!PartialSums.holdsFloats(block, SEGMENT)) {
+            return false;
+        }
+        float unit = PartialSums.unit(block, SEGMENT);
+        int bits = RiceCode.widthOf((int) loopFold(block, 1 / unit));
+        if (bits == 0 || bits > Short.SIZE) {
+            return false;
+        }
+        int exponent = Float.floatToRawIntBits(unit) >>> EXPONENT_SHIFT;
+        code.write(exponent | SHORTS << LOW_BITS_SHIFT | Math.max(0, bits - BITS) << FURTHER_SHIFT, HEADER_BITS);
+        loopPack(code.skip(SEGMENT * Short.BYTES, true));
+        return true;
+    }
+
+    /** A word has a column of the block's first half, and the same one of its second. */
+    private void loopPack(long words) {
+        for (int at = 0; at < BLOCK_BYTES / 2; at += VECTOR_BYTES) {
+            long from = (folded + at) & ADDRESS_MASK;
+            IntVector.fromMemorySegment(INTS, ALL, from + BLOCK_BYTES / 2, ORDER)
+                    .lanewise(LSHL, Short.SIZE)
+                    .or(IntVector.fromMemorySegment(INTS, ALL, from, ORDER))
+                    .intoMemorySegment(ALL, (words + at) & ADDRESS_MASK, ORDER);
+        }
+    }
+
+    private void loopUnpack(long words) {
+        for (int at = 0; at < BLOCK_BYTES / 2; at += VECTOR_BYTES) {
+            long to = (folded + at) & ADDRESS_MASK;
+            IntVector both = IntVector.fromMemorySegment(INTS, ALL, (words + at) & ADDRESS_MASK, ORDER);
+            both.and(0xffff).intoMemorySegment(ALL, to, ORDER);
+            both.lanewise(LSHR, Short.SIZE).intoMemorySegment(ALL, to + BLOCK_BYTES / 2, ORDER);
         }
     }
 
