@@ -441,6 +441,7 @@ We first suspected the average of so deep a network, and then took it apart, wit
 | The same, 5% | 1.01, 1.02, 1.03, 1.03 |
 
 Altered to float32 at step 431, the large model gave 2.00 after 50 more steps, and 1.49 after 100. We did not train it further, nor in float32 from the start.
+Eleven layers of 1,024 on the same rows did run both ways. After 200, 300, 400 and 500 steps, 8 bits gave 1.04, 1.35, 1.88 and 2.18. Float32 gave 0.97, 0.95, 0.95, and was stopped there.
 
 So a label whose commonest class has over 95% no longer gets 8 bits unasked, although that halves its speed, even while it is thinned. These would keep the speed, and none was tried:
 
