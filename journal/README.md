@@ -74,6 +74,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Moving frames](moving-frames.md) | Why windows combine states in a tree, and number the values between NULLs |
 | [Deleted rows](deleted-rows.md) | Why they lie in roots of their own, when two changes conflict, and how a deletion follows a merge |
 | [Stopping early](stopping-early.md) | How filters, `LIMIT`, `min`, `max` and Bloom filters read little, and why results have no gzip |
+| [Everyday targets](everyday-targets.md) | What ranges, lookups, corrections and pandas cost beside the release, and which bytes were read twice |
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |
 | [Widening a column](widening-columns.md) | Only the changes of type that no stored byte notices |
 | [Answers from manifests](answers-from-manifests.md) | Counts and deletions that open no file, and limits that follow the cluster |
