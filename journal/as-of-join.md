@@ -45,3 +45,17 @@ Our first rule kept Trino's plan only for a hundredth as many rows as keys, and 
 - An inner join without keys becomes nested loops, so it gets a key that is the same in all rows. The first was made from the left row's unique id, on which Trino refuses any condition.
 - The benchmark's busy key did not end in five minutes. Its left side has the filter `reading_id % 16 = 0`, which Trino takes to leave one row, so it kept all pairs. An estimate now counts only if the filters compare plain columns.
 - The seeded test differed from its oracle once in twelve seeds, and the oracle was wrong: [Trino's search goes astray at NaN](bugs/inequality-join-lost-pairs-beside-nan.md).
+
+## A second test
+
+No answer was wrong.
+
+- Some 1,000 random joins by inequalities and by `NEAREST`, over 18 types with their extreme values, agreed with a naive oracle. So did 81 queries with DuckDB: filters and joins above the join, chains of two, and windows or unions among the candidates.
+- On three nodes, 1.5 million rows against 4 million gave DuckDB's answer while spilling 126 MB, beside a paused node, and with a node killed in the query.
+- Nine sources with ties, one of them a view, gave the same rows as in the last release. Two that matched a column with NaN did not, since that release lost pairs. Without an `id` such rows may change sides of a holdout.
+  The changelog says so. `ChangedResults` does not refuse them, since it would refuse every join by a floating column, with or without NaN.
+- Of TPC-H's plans, the 21 that need no view are the same as before. A join by `<` or `>` on doubles with 40 million pairs took 3.4 to 5.4 processor seconds, against 2.9 to 6.6 before, in turns on a busy machine.
+- [A few rows against a long history failed for memory](bugs/nearest-of-few-rows-failed-for-memory.md). The search peaked at 111 MB for 2 million candidates, which the mend reckons at 164.
+
+Small left sides can still be slower than in the last release. Against 4 million candidates of 50,000 keys that fit on a node, the search takes 6 to 9 processor seconds. All pairs take 0.4 for 3,600 rows, 0.8 for 16,000, and 0.4 for a few that a computed filter leaves.
+We left that threshold: the search loses one sort at most, while pairs with a busy key have no bound. Dropping the candidates of keys that no left row has would cure it, but needs the left side first.

@@ -281,6 +281,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A prepared view was stored with its question mark](prepared-view-kept-its-question-mark.md) |  | fixed |
 | PROMISE | [With all workers down, a query failed without saying that it can be retried](query-without-workers-gave-no-advice.md) |  | fixed |
 | PROMISE | [A NEAREST join took time in the square of a key's history](nearest-join-was-quadratic.md) | A206 | fixed |
+| PROMISE | [A NEAREST join of a few rows to a long history failed for memory](nearest-of-few-rows-failed-for-memory.md) |  | fixed |
 | PROMISE | [A window's range failed if it reached beyond its key's type](range-frame-beyond-its-type-fails.md) |  | fixed |
 | PROMISE | [reduce_agg failed beside a distinct aggregate](reduce-agg-failed-beside-a-distinct-aggregate.md) |  | fixed |
 | PROMISE | [A second use made a valid subquery unsupported](second-use-made-a-subquery-unsupported.md) | O5 | fixed |

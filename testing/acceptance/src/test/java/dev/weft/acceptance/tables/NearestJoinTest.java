@@ -118,6 +118,24 @@ final class NearestJoinTest {
         }
     }
 
+    @Test
+    void pairsFewRowsWithAHistoryThatFitsOnNoNode() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("nearest_memory")) {
+            sql.execute("CREATE TABLE history AS SELECT 1 k, n FROM TABLE(sequence(1, 2000000)) t(n)");
+            sql.execute("CREATE TABLE few AS SELECT 1 k, n * 1000 n FROM TABLE(sequence(1, 40)) t(n)");
+            sql.execute("SET SESSION query_max_memory_per_node = '32MB'");
+            String join = "SELECT sum(l.n - r.n) FROM %s l, NEAREST (FROM history r WHERE %s MATCH r.n > l.n)";
+
+            for (String where : List.of("true", "r.k = l.k", "abs(r.k) = l.k")) {
+                assertThat(sql.longValue(join.formatted("few", where)))
+                        .as(where)
+                        .isEqualTo(-40);
+            }
+            assertThat(sql.longValue(join.formatted("(SELECT * FROM few WHERE n % 2000 = 0)", "true")))
+                    .isEqualTo(-20);
+        }
+    }
+
     /** The second source has a condition that is always true, and with which all pairs are ranked. */
     @Test
     void aSourceTakesTheSameTiedRowsAsARankingDoes() {

@@ -41,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 
 /**
@@ -52,6 +53,12 @@ record SearchNearest(Metadata metadata, StatsCalculator statistics) implements P
     /** Sorting a candidate costs about as much as ranking so many pairs. */
     private static final int PAIRS_FOR_A_SORT = 16;
 
+    /** Candidates that fill a node are many millions, and more rows than these could not be paired with them in any useful time. */
+    private static final int ROWS_THAT_CAN_BE_PAIRED = 10_000;
+
+    /** The rank, the better moment, and the indexes of the window and the join. */
+    private static final int BYTES_BESIDE_A_CANDIDATE = 64;
+
     @Override
     public PlanNode optimize(PlanNode plan, Context context) {
         var estimates = new CachingStatsProvider(statistics, context.session(), context.tableStatsProvider());
@@ -61,7 +68,7 @@ record SearchNearest(Metadata metadata, StatsCalculator statistics) implements P
                         ? NearestShape.of(
                                         ranking,
                                         context.session().getTimeZoneKey().getZoneId())
-                                .filter(shape -> !isLookup(shape.join(), estimates))
+                                .filter(shape -> !prefersPairs(shape.join(), estimates, context.session()))
                                 .map(shape -> new PlanNodes(context.idAllocator())
                                         .with(
                                                 beneath(ranking.getSource(), search(shape, estimates, context)),
@@ -74,19 +81,32 @@ record SearchNearest(Metadata metadata, StatsCalculator statistics) implements P
     /**
      * With few left rows, Trino's plan is quicker, since it drops most candidates as it reads them. A candidate meets rows / keys of
      * them if the keys are even, and all of them if one key has all rows. We reckon with the geometric mean of the two.
+     *
+     * <p>It also streams the candidates, while the search holds those of a key twice, in the window and in the join.
      */
-    private static boolean isLookup(JoinNode join, StatsProvider estimates) {
+    private static boolean prefersPairs(JoinNode join, StatsProvider estimates, Session session) {
         PlanNodeStatsEstimate right = estimates.getStats(join.getRight());
-        double keys = join.getCriteria().stream()
-                .mapToDouble(key -> right.getSymbolStatistics(key.getRight()).getDistinctValuesCount())
-                .filter(count -> count >= 1)
-                .max()
-                .orElse(1);
+        OptionalDouble keys = join.getCriteria().isEmpty()
+                ? OptionalDouble.of(1)
+                : join.getCriteria().stream()
+                        .mapToDouble(
+                                key -> right.getSymbolStatistics(key.getRight()).getDistinctValuesCount())
+                        .filter(count -> count >= 1)
+                        .max();
+        double bytes = 2 * right.getOutputSizeInBytes(join.getRight().getOutputSymbols())
+                + BYTES_BESIDE_A_CANDIDATE * right.getOutputRowCount();
+        double nodesFilled = bytes
+                / SystemSessionProperties.getQueryMaxMemoryPerNode(session).toBytes();
         // A condition on a computed value, such as id % 2 = 0, may be taken to leave one row of millions.
         boolean isGuess = PlanNodeSearcher.searchFrom(join.getLeft())
                 .where(node -> node instanceof FilterNode filter && !Leakproof.test(filter.getPredicate()))
                 .matches();
-        return !isGuess && estimates.getStats(join.getLeft()).getOutputRowCount() <= PAIRS_FOR_A_SORT * Math.sqrt(keys);
+        double rows = isGuess ? Double.NaN : estimates.getStats(join.getLeft()).getOutputRowCount();
+        if (Double.isNaN(rows)) {
+            return keys.isPresent() && nodesFilled > keys.getAsDouble();
+        }
+        return rows <= PAIRS_FOR_A_SORT * Math.sqrt(keys.orElse(1))
+                || nodesFilled > 1 && rows <= ROWS_THAT_CAN_BE_PAIRED;
     }
 
     private static PlanNode beneath(PlanNode projections, PlanNode join) {
