@@ -50,15 +50,18 @@ public final class IntegerProducts {
         }
     }
 
-    /** The summation of each integer product, by its position in the step. */
+    /** The summation of each integer product, by its position in the step. Sums over the batch are dithered. */
     public static SortedMap<Integer, Summation> ofTraining(Step step) {
         BitSet forward = forwardPass(step);
         SortedMap<Integer, Summation> summations = ofScoring(step);
         summations.replaceAll((id, ordered) -> {
             var product = (Operator.Product) step.operators().get(id);
+            if (product.transposeLeft()) {
+                return Summation.inOrder(ordered.left().dithered());
+            }
             int terms = terms(product, step.operators());
             int finest = forward.get(id) ? FINEST_EXPONENT_OF_VALUES : FINEST_EXPONENT_OF_ERRORS;
-            return product.shape().batched() && terms > ORDERED_TERMS_MAX
+            return terms > ORDERED_TERMS_MAX
                     ? Summation.inAnyOrder(ordered.left(), Grid.of(terms, finest))
                     : ordered;
         });

@@ -67,10 +67,11 @@ public final class RoundingNotes {
 
     private static Optional<String> rule(Summation summation) {
         if (summation.quantizes()) {
-            return Optional.of("A product of %s by %s, whose segments are %s"
+            return Optional.of("A product of %s by %s%s, whose segments are %s"
                     .formatted(
                             range(summation.left()),
                             range(summation.right()),
+                            summation.left().dithers() ? ", both dithered" : "",
                             summation.anyOrder()
                                     ? "rounded to a grid and added exactly"
                                     : "added in order, in float32"));

@@ -43,13 +43,17 @@ final class Int8PrecisionTest {
                    A product of 0...127 by -127...127, whose segments are rounded to a grid and added exactly
                        z[2]
                    A product of 0...127 by -127...127, whose segments are added in order, in float32
-                       z[3] g[2]
+                       z[3]
                    Rounded to bfloat16
                        d_z_3 d_z_1
                    Rounded to -63...63
                        d_z_2
                    A product of -63...63 by -127...127, whose segments are added in order, in float32
-                       d_a_1 g[1]
+                       d_a_1
+                   A product of -63...63 by -127...127, both dithered, whose segments are added in order, in float32
+                       g[1]
+                   A product of 0...127 by -127...127, both dithered, whose segments are added in order, in float32
+                       g[2]
                 */""");
     }
 

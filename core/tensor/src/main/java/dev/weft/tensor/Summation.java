@@ -33,7 +33,7 @@ public record Summation(int bits, int meeting, Quantization left, Grid grid) {
             throw new IllegalArgumentException("a sum cannot be rounded to " + bits + " bits");
         }
         boolean plainChain = bits == FLOAT32_BITS && meeting == Integer.MAX_VALUE;
-        if (left == Quantization.FULL || (left == Quantization.NONE ? !grid.equals(Grid.NONE) : !plainChain)) {
+        if (left.isFull() || (left == Quantization.NONE ? !grid.equals(Grid.NONE) : !plainChain)) {
             throw new IllegalArgumentException("no such sum has a left operand of the kind " + left);
         }
     }
@@ -61,7 +61,10 @@ public record Summation(int bits, int meeting, Quantization left, Grid grid) {
     }
 
     public Quantization right() {
-        return quantizes() ? Quantization.FULL : Quantization.NONE;
+        if (!quantizes()) {
+            return Quantization.NONE;
+        }
+        return left.dithers() ? Quantization.FULL_DITHERED : Quantization.FULL;
     }
 
     public boolean anyOrder() {

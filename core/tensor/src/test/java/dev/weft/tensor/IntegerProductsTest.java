@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.tensor.product.Packed;
 import dev.weft.tensor.product.PartialSums;
@@ -17,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,8 +33,12 @@ final class IntegerProductsTest {
             Summation.inAnyOrder(Quantization.UNSIGNED, GRID),
             Summation.inAnyOrder(Quantization.SIGNED, GRID));
 
+    static final List<Summation> DITHERED =
+            List.of(Summation.inOrder(Quantization.UNSIGNED_DITHERED), Summation.inOrder(Quantization.SIGNED_DITHERED));
+
     @ParameterizedTest
     @FieldSource("SUMMATIONS")
+    @FieldSource("DITHERED")
     void unevenShapes(Summation summation) {
         int[][] shapes = {
             {1, 1, 1}, {3, 0, 5}, {8, 256, 64}, {17, 300, 321}, {270, 70, 19}, {5, 1300, 30}, {2, 130, 1100}
@@ -44,6 +50,7 @@ final class IntegerProductsTest {
 
     @ParameterizedTest
     @FieldSource("SUMMATIONS")
+    @FieldSource("DITHERED")
     void theLargestIntegersAndTies(Summation summation) {
         float[] values = {127, -127, 63, -63, 127.5f, 63.5f, Math.nextDown(127.5f), Math.nextDown(63.5f), -0f};
         Matrix a = Samples.of(
@@ -120,6 +127,7 @@ final class IntegerProductsTest {
     /** The sums of such segments do not fit in a float, and some are beyond either end of the grid. */
     @ParameterizedTest
     @FieldSource("SUMMATIONS")
+    @FieldSource("DITHERED")
     void segmentsOfVeryDifferentSizes(Summation summation) {
         check(scattered(40, 1030, -35, 16, 1), Samples.transpose(scattered(21, 1030, -3, 3, 2)), summation);
         check(scattered(30, 600, -150, 60, 3), Samples.transpose(scattered(30, 600, -150, 50, 4)), summation);
@@ -127,6 +135,7 @@ final class IntegerProductsTest {
 
     @ParameterizedTest
     @FieldSource("SUMMATIONS")
+    @FieldSource("DITHERED")
     void whatIsNotFiniteSpoilsItsOwnRowOrColumn(Summation summation) {
         Matrix a = Samples.normal(9, 600, 1);
         Matrix b = Samples.normal(600, 20, 2);
@@ -221,6 +230,29 @@ final class IntegerProductsTest {
         assertThat(Math.sqrt(errors / squares)).isLessThan(summation.anyOrder() ? 0.04 : 0.025);
     }
 
+    /** Without a dither, each of the small values would round to zero. */
+    @ParameterizedTest
+    @FieldSource("DITHERED")
+    void manySmallValuesCountBesideALargeOne(Summation summation) {
+        for (float small : new float[] {0, 0.001f, 0.003f, 0.007f}) {
+            Matrix uneven = Samples.of(1, SEGMENT, (_, term) -> term == 77 ? 1 : small);
+            Matrix ones = Samples.of(1, SEGMENT, (_, _) -> 1);
+            float sum = 1 + (SEGMENT - 1) * small;
+            Offset<Float> twoSteps = within(small == 0 ? 0 : 2f / 32);
+            assertThat(check(uneven, Samples.transpose(ones), summation).get(0, 0)).isCloseTo(sum, twoSteps);
+            assertThat(check(ones, Samples.transpose(uneven), summation).get(0, 0)).isCloseTo(sum, twoSteps);
+        }
+    }
+
+    /** With one dither for both operands, halves would round up together, and give twice their product. */
+    @ParameterizedTest
+    @FieldSource("DITHERED")
+    void theDithersOfTwoOperandsAreUnrelated(Summation summation) {
+        Matrix halves = Samples.of(1, SEGMENT, (_, term) -> term == 0 ? summation.left().highest() : term == 1 ? 0 : 0.5f);
+        Matrix others = Samples.of(SEGMENT, 1, (term, _) -> term == 0 ? 0 : term == 1 ? 127 : 0.5f);
+        assertThat(check(halves, others, summation).get(0, 0)).isCloseTo((SEGMENT - 2) / 4f, within(4f));
+    }
+
     @Test
     void refusesCutsThatWouldChangeTheBits() {
         Matrix x = Samples.normal(8, 8, 1);
@@ -245,10 +277,14 @@ final class IntegerProductsTest {
     private static Matrix check(Matrix a, Matrix b, Summation summation) {
         Matrix expected = PlainIntegerProduct.of(a, b, summation);
         Matrix c = Samples.rubbish(a.rows(), b.cols());
-        Products.multiply(a, false, b, false, c, false, summation, 0);
-        assertSame(c, expected);
+        boolean overRows = summation.left().dithers();
+        if (!overRows) {
+            Products.multiply(a, false, b, false, c, false, summation, 0);
+            assertSame(c, expected);
+        }
         c = Samples.rubbish(a.rows(), b.cols());
-        Products.multiply(Samples.transpose(a), true, Samples.transpose(b), true, c, false, summation, 0);
+        Products.multiply(
+                Samples.transpose(a), true, overRows ? b : Samples.transpose(b), !overRows, c, false, summation, 0);
         assertSame(c, expected);
         return c;
     }

@@ -17,8 +17,9 @@ final class PlainIntegerProduct {
                     .mapToDouble(col -> matrix.get(row, col))
                     .toArray();
             double scale = scale(Arrays.stream(given).map(Math::abs).max().orElseThrow(), range);
-            values = Arrays.stream(given)
-                    .map(value -> Math.max(range.lowest(), Math.rint(value / scale)) * scale)
+            values = IntStream.range(0, given.length)
+                    .mapToDouble(i -> Math.rint((float) (given[i] / scale) + range.dither(i)))
+                    .map(integer -> Math.clamp(integer, range.lowest(), range.highest()) * scale)
                     .toArray();
             norm = (float) Math.sqrt(times(this));
         }
@@ -42,7 +43,7 @@ final class PlainIntegerProduct {
                 Line[] block = new Line[Math.min(SEGMENT, b.cols() - first)];
                 double squares = 0;
                 for (int col = 0; col < block.length; col++) {
-                    block[col] = new Line(columns, first + col, term, Quantization.FULL);
+                    block[col] = new Line(columns, first + col, term, summation.right());
                     squares += Float.isNaN(block[col].norm) ? 0 : (double) block[col].norm * block[col].norm;
                 }
                 float rootMeanSquare = (float) Math.sqrt(squares / block[0].values.length / block.length);

@@ -41,7 +41,7 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
             ReadAhead.rows(tile, tile.cols());
         }
         if (SegmentSums.SCALED.isEmpty()
-                || left != Quantization.UNSIGNED
+                || left.isSigned()
                 || tile.rows() % ScaledSums.ROWS != 0
                 || tile.cols() != COLS
                 || rows.depth() != Quantization.SEGMENT
@@ -75,7 +75,7 @@ record ChainAdder(Quantization left, boolean accumulate) implements IntegerBlock
 
     private boolean libraryAddsTo(Matrix tile) {
         return accumulate
-                && left == Quantization.UNSIGNED
+                && !left.isSigned()
                 && tile.rows() == ScaledSums.STRIDED_ROWS
                 && SegmentSums.SCALED.isPresent()
                 && SegmentSums.SCALED.get().addsTo(tile.stride());

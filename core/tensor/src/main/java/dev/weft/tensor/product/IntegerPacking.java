@@ -58,6 +58,9 @@ final class IntegerPacking {
 
     /** All of a row's scales are found first, so that reading it from memory does not wait for each. */
     private void scaleRow(int row, IntegerBlock[] blocks, int line) {
+        if (packed.quantization().dithers()) {
+            throw new IllegalArgumentException("only a sum over the rows of both operands is dithered");
+        }
         for (int segment = 0; segment < blocks.length; segment++) {
             quantizer.scaleRow(paddedRow(row, segment * SEGMENT), blocks[segment], line);
         }

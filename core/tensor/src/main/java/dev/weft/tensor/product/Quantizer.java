@@ -53,8 +53,8 @@ final class Quantizer {
     Quantizer(Quantization quantization) {
         this.quantization = quantization;
         this.lowest = quantization.lowest();
-        this.flipped = quantization == Quantization.FULL ? 0x80808080 : 0;
-        this.raised = quantization == Quantization.SIGNED ? IntegerBlock.SHIFT * EACH_BYTE : flipped;
+        this.flipped = quantization.isFull() ? 0x80808080 : 0;
+        this.raised = quantization.isSigned() && !quantization.isFull() ? IntegerBlock.SHIFT * EACH_BYTE : flipped;
     }
 
     /** Chooses the scale of a line whose terms lie side by side. */
@@ -84,9 +84,9 @@ final class Quantizer {
             Raw.setFloat(factor, 1 / scale);
         }
         for (int word = 0; word < block.depth() / 4; word++) {
-            long first = from + (word / QUARTER * RUN + word % QUARTER) * stride;
+            int term = word / QUARTER * RUN + word % QUARTER;
             long words = block.integers() + (long) word * RUN_BYTES;
-            loopRoundColumns(first, QUARTER * stride, bytes, words, (long) RUN * block.depth());
+            loopRoundColumns(term, from + term * stride, QUARTER * stride, bytes, words, (long) RUN * block.depth());
         }
         for (int col = 0; col < block.lines(); col++) {
             long at = work + (long) col * Float.BYTES;
@@ -182,8 +182,13 @@ final class Quantizer {
         }
     }
 
-    /** Makes one word for each column, from four rows. */
-    private void loopRoundColumns(long from, long stride, int bytes, long words, long panelBytes) {
+    /** Makes one word for each column, from four rows, of which the first is this term of its segment. */
+    private void loopRoundColumns(int term, long from, long stride, int bytes, long words, long panelBytes) {
+        FloatVector ditherA = FloatVector.broadcast(FLOATS, quantization.dither(term));
+        FloatVector ditherB = FloatVector.broadcast(FLOATS, quantization.dither(term + QUARTER));
+        FloatVector ditherC = FloatVector.broadcast(FLOATS, quantization.dither(term + 2 * QUARTER));
+        FloatVector ditherD = FloatVector.broadcast(FLOATS, quantization.dither(term + 3 * QUARTER));
+        IntVector most = IntVector.broadcast(INTS, quantization.highest());
         FloatVector rounder = FloatVector.broadcast(FLOATS, ROUNDER);
         IntVector least = IntVector.broadcast(INTS, lowest);
         IntVector raise = IntVector.broadcast(INTS, raised);
@@ -194,25 +199,33 @@ final class Quantizer {
             long column = (values + at) & ADDRESS_MASK;
             FloatVector factor = FloatVector.fromMemorySegment(FLOATS, ALL, column + FACTORS, ORDER);
             IntVector a = FloatVector.fromMemorySegment(FLOATS, ALL, source & ADDRESS_MASK, ORDER)
-                    .fma(factor, rounder)
+                    .fma(factor, ditherA)
+                    .add(rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
+                    .max(least)
+                    .min(most);
             IntVector b = FloatVector.fromMemorySegment(FLOATS, ALL, (source + stride) & ADDRESS_MASK, ORDER)
-                    .fma(factor, rounder)
+                    .fma(factor, ditherB)
+                    .add(rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
+                    .max(least)
+                    .min(most);
             IntVector c = FloatVector.fromMemorySegment(FLOATS, ALL, (source + 2 * stride) & ADDRESS_MASK, ORDER)
-                    .fma(factor, rounder)
+                    .fma(factor, ditherC)
+                    .add(rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
+                    .max(least)
+                    .min(most);
             IntVector d = FloatVector.fromMemorySegment(FLOATS, ALL, (source + 3 * stride) & ADDRESS_MASK, ORDER)
-                    .fma(factor, rounder)
+                    .fma(factor, ditherD)
+                    .add(rounder)
                     .reinterpretAsInts()
                     .sub(ROUNDER_BITS)
-                    .max(least);
+                    .max(least)
+                    .min(most);
             IntVector.fromMemorySegment(INTS, ALL, column + SUMS, ORDER)
                     .add(a.add(b).add(c.add(d)))
                     .intoMemorySegment(ALL, column + SUMS, ORDER);

@@ -43,7 +43,7 @@ interface ScalingKernel {
     default void add(Segment segment, Quantization left, Matrix from, Matrix to, long rounders) {
         long rowBytes = (long) IntegerBlock.padded(to.cols()) * Float.BYTES;
         long rowScales = segment.left().scale(segment.row());
-        long shifts = left == Quantization.SIGNED
+        long shifts = left.isSigned()
                 ? segment.right().shift(segment.col())
                 : ZEROS.data().address();
         long ahead = segment.ahead();
