@@ -50,6 +50,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Activations on the wire](wire-format.md) | A lossless code for what nodes send each other |
 | [Mixed precision](mixed-precision.md) | How partial sums are rounded without the bits depending on the cuts |
 | [8-bit precision](int8-precision.md) | Which products run on integers, where values are rounded, and who gets it unasked |
+| [Dither](dither.md) | Why the operands of an 8-bit gradient are not rounded to the nearest |
 | [The round trip](round-trip.md) | Why a long mixed sum is two chains that meet, and how hops were made shorter and fewer |
 | [Sums in any order](sums-in-any-order.md) | Why the nodes of a long 8-bit sum take turns at adding it up, and how far that is from the roofline |
 | [Turns and grids](turns-and-grids.md) | Why large 8-bit jobs have equal tiles whose borders line up, deal their turns in every grant, and seldom move a weight |

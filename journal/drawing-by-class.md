@@ -443,7 +443,7 @@ We first suspected the average of so deep a network, and then took it apart, wit
 Altered to float32 at step 431, the large model gave 2.00 after 50 more steps, and 1.49 after 100. We did not train it further, nor in float32 from the start.
 Eleven layers of 1,024 on the same rows did run both ways. After 200, 300, 400 and 500 steps, 8 bits gave 1.04, 1.35, 1.88 and 2.18. Float32 gave 0.97, 0.95, 0.95, and was stopped there.
 
-So a label whose commonest class has over 95% no longer gets 8 bits unasked, although that halves its speed, even while it is thinned. These would keep the speed, and none was tried:
+At first, a label whose commonest class has over 95% therefore stopped getting 8 bits unasked, which halved its speed. These would keep the speed, and [a form of the first](dither.md) has replaced that rule:
 
 - Round the errors of the weights' gradient at random, by a hash of their position. That has no bias, but changes the kernels.
 - Put a batch's rare rows next to each other, so that only one segment in sixteen has any.
@@ -454,6 +454,6 @@ So a label whose commonest class has over 95% no longer gets 8 bits unasked, alt
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.
 - The recipe is chosen at `CREATE MODEL`. A label that grows rarer later and is not refitted, or a search's trial with Muon, a higher rate or a smaller batch, can be too low again.
 - The switch to Adam also hits a table so large that its batches are thinned for ever, where Muon would be sound.
-- A rare label cannot have 8 bits. No label with over 300 classes was tried.
+- No label with over 300 classes was tried.
 - A model that is altered to `'auto'` has no shares for its biases, which matters only to a search. If an older release fitted it, its first job on each gateway scans twice.
 - The counts are in a version's record, but no table shows them.

@@ -408,7 +408,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [The counts of drawn rows were lost, or went to another class](counts-of-drawn-rows-went-astray.md) |  | fixed |
 | WRONG | [Where no class is thinned, one with under a row in a batch was predicted too low](rare-class-is-too-low-where-none-is-thinned.md) |  | fixed |
 | WRONG | [A rare class that came with a refit was predicted too low](rare-class-of-a-refit-was-too-low.md) |  | fixed |
-| WRONG | [In 8 bits, a deep network predicts a rare label too high](eight-bits-predict-a-rare-label-too-high.md) |  | **open** |
+| WRONG | [In 8 bits, a deep network predicted a rare label too high](eight-bits-predict-a-rare-label-too-high.md) |  | fixed |
 | WRONG | [A class moved after a restore and a refit, and refits passed the limit of classes](a-class-moved-after-a-restore.md) | T4, V12 | fixed |
 | WRONG | [After a refit that added a column, a night whose label had leaked into an old one was published](a-new-column-excused-a-leak-into-an-old-one.md) |  | fixed |
 | WRONG | [A refit that added a column let a night with wrong labels be published](a-new-column-excused-wrong-labels.md) |  | fixed |

@@ -45,9 +45,6 @@ public record ClassDrawing(
     /** A class is worth a second forward pass if it has fewer rows in a batch, and is so many times smaller than the average class. */
     private static final int CALIBRATED_BELOW = 4;
 
-    /** Beyond this share, a class's errors are so small that 8 bits round many to 0 beside those of the other classes' rows. */
-    private static final double SHARE_FOR_INTEGERS_MAX = 0.95;
-
     private static final int DECAY_MIN = 4;
 
     private static final double CHANCE_MIN = 1e-12;
@@ -165,10 +162,6 @@ public record ClassDrawing(
         return isUnequal() || calibrated
                 ? new StandardNetwork.Classes(isUnequal(), shares, calibrated)
                 : StandardNetwork.Classes.ALIKE;
-    }
-
-    boolean isTooUnevenForIntegers() {
-        return shares.largest() > SHARE_FOR_INTEGERS_MAX;
     }
 
     boolean isUnequal() {

@@ -122,17 +122,12 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * This model with the precision that it gets unless its author names one. A program without MINIMIZE may count or solve exactly, so
      * it is never rounded unasked. Nor is a model of unscaled numbers: their mean would use up the few digits, and their sums may be
      * too large to add exactly. So may the long sums of a program that chooses its own initial weights. See journal/int8-precision.md.
-     * A rare label would be predicted too high once its batches are no longer thinned; see journal/drawing-by-class.md.
      */
     public Model withDefaultPrecision() {
         boolean scaled = options().standardize()
                 && (options().task() != Task.REGRESSION || options().standardizeLabel());
         boolean suited = scaled
                 && options().optimization().isPresent()
-                && options()
-                        .drawing()
-                        .filter(ClassDrawing::isTooUnevenForIntegers)
-                        .isEmpty()
                 && IntegerProducts.hasWideLayer(program())
                 && (options().network().isPresent() || !IntegerProducts.hasSumOnAGrid(program()));
         return withDefinition(definition.withPrecisionByWidth(suited ? "int8" : "float32"));

@@ -43,14 +43,6 @@ public record ClassShares(List<Stretch> stretches) {
         return new ClassShares(List.copyOf(stretches));
     }
 
-    /** The commonest class's share, or 0 if the shares are unknown. */
-    public double largest() {
-        return stretches.stream()
-                .mapToDouble(stretch -> StrictMath.exp(stretch.logShare))
-                .max()
-                .orElse(0);
-    }
-
     /** Whether the smaller classes have only their mean share. */
     boolean arePooled() {
         return classes() > LISTED_MAX;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,19 +70,8 @@ final class DrawingByClassTest {
                 .isCloseTo(loss, within(loss / 10));
     }
 
-    /** In 8 bits, the errors of the parcels that arrive would round to 0 beside those of the lost ones. */
-    @ParameterizedTest
-    @CsvSource({"lost, float32", "fragile, int8"})
-    void aWideNetworkIsRoundedUnaskedOnlyIfItsLabelIsNotRare(String label, String precision) {
-        sql.run(
-                "CREATE OR REPLACE MODEL thinned WITH (label = '%s', id = 'id', hidden = ARRAY[512, 512]) AS TABLE parcels"
-                        .formatted(label));
-        assertThat((String) sql.value("SHOW CREATE MODEL thinned")).contains("precision = '%s'".formatted(precision));
-    }
-
-    /** In float32 it gives 0.99. */
+    /** In float32 it gives 0.99, and without a dither 1.27. */
     @Test
-    @KnownBug(value = "eight-bits-predict-a-rare-label-too-high", failsWith = "predicted over actual")
     void aRareLabelIsPredictedAtItsRateInEightBits() {
         String rows = "SELECT %s, n %% 400 = 0 AS fraud FROM TABLE(sequence(%d, %d)) t(n)";
         sql.run(
