@@ -34,6 +34,9 @@ public final class IntegerProducts {
 
     private static final int FINEST_EXPONENT_OF_ERRORS = -38;
 
+    /** That is for batches of up to two to this power. The errors of a larger one shrink with it, and so does their grid. */
+    private static final int BATCH_EXPONENT = 7;
+
     private final List<Operator> operators;
     private final BitSet besideTheBatch = new BitSet();
 
@@ -60,12 +63,16 @@ public final class IntegerProducts {
                 return Summation.inOrder(ordered.left().dithered());
             }
             int terms = terms(product, step.operators());
-            int finest = forward.get(id) ? FINEST_EXPONENT_OF_VALUES : FINEST_EXPONENT_OF_ERRORS;
-            return terms > ORDERED_TERMS_MAX
-                    ? Summation.inAnyOrder(ordered.left(), Grid.of(terms, finest))
-                    : ordered;
+            int finest = forward.get(id)
+                    ? FINEST_EXPONENT_OF_VALUES
+                    : finestExponentOfErrors(product.shape().rows());
+            return terms > ORDERED_TERMS_MAX ? Summation.inAnyOrder(ordered.left(), Grid.of(terms, finest)) : ordered;
         });
         return summations;
+    }
+
+    private static int finestExponentOfErrors(int rows) {
+        return FINEST_EXPONENT_OF_ERRORS - Math.max(0, Math.getExponent((float) rows) - BATCH_EXPONENT);
     }
 
     /**

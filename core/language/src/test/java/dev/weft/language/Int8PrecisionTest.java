@@ -6,9 +6,12 @@ import dev.weft.language.compile.ProgramCompiler;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
+import dev.weft.tensor.Summation;
+import dev.weft.tensor.product.Products;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,7 +112,7 @@ final class Int8PrecisionTest {
     void gradientsAreCloseToThoseOfFloat32(int width, String activation, double errorMax) {
         Program exact = ProgramCompiler.bind(NETWORK.formatted(width, activation + "(z[i][l])"), SIGNATURE);
         Map<Slot, Matrix> before = initialState(exact);
-        Matrix features = normal(ROWS);
+        Matrix features = normal(ROWS, FEATURES, 1);
         Matrix labels = Matrix.zeros(ROWS, CLASSES);
         for (int row = 0; row < ROWS; row++) {
             labels.set(row, row % CLASSES, 1);
@@ -126,13 +129,39 @@ final class Int8PrecisionTest {
                         .isBetween(0.002, errorMax));
     }
 
+    /** The sizes are those of the main job, for a row to which a rare label was given one chance in 20,000. */
+    @Test
+    void theGridKeepsTheSmallErrorsOfALargeBatch() {
+        int rows = 8192;
+        int width = 24_482;
+        Program program = ProgramCompiler.bind(
+                NETWORK.replace("300", String.valueOf(width)).formatted(128, "relu(z[i][l])"),
+                new Signature(rows, FEATURES, CLASSES, 7, Map.of()));
+        Summation backward = Precision.INT8.applyTo(program).step(1).operators().stream()
+                .flatMap(operator -> operator instanceof Operator.Product product && product.transposeRight()
+                        ? Stream.of(product.summation())
+                        : Stream.empty())
+                .filter(Summation::anyOrder)
+                .findFirst()
+                .orElseThrow();
+        Matrix errors = normal(1, width, 5e-5 / rows * Math.sqrt(128) / width);
+        Matrix weights = normal(width, 16, Math.sqrt(2.0 / width));
+        Matrix exact = Matrix.zeros(1, 16);
+        Matrix rounded = Matrix.zeros(1, 16);
+        Products.multiply(errors, false, weights, false, exact, false);
+        Products.multiply(errors, false, weights, false, rounded, false, backward, 0);
+
+        assertThat(distance(rounded, exact) / distance(Matrix.zeros(1, 16), exact))
+                .isLessThan(0.1);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"relu", "gelu"})
     void aPredictionDependsOnItsRowAlone(String activation) {
         Program program = Precision.INT8.applyTo(
                 ProgramCompiler.bind(NETWORK.formatted(530, activation + "(z[i][l])"), SIGNATURE));
         Map<Slot, Matrix> weights = initialState(program);
-        Matrix features = normal(ROWS);
+        Matrix features = normal(ROWS, FEATURES, 1);
         features.set(4, 0, 1e20f);
         features.set(6, 0, Float.NaN);
         Span row = new Span(5, 6);
@@ -170,12 +199,12 @@ final class Int8PrecisionTest {
         return Math.sqrt(squares);
     }
 
-    private static Matrix normal(int rows) {
+    private static Matrix normal(int rows, int cols, double deviation) {
         Random random = new Random(1);
-        Matrix matrix = Matrix.zeros(rows, FEATURES);
+        Matrix matrix = Matrix.zeros(rows, cols);
         for (int row = 0; row < rows; row++) {
-            for (int col = 0; col < FEATURES; col++) {
-                matrix.set(row, col, (float) random.nextGaussian());
+            for (int col = 0; col < cols; col++) {
+                matrix.set(row, col, (float) (deviation * random.nextGaussian()));
             }
         }
         return matrix;

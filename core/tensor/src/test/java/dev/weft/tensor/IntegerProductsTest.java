@@ -239,8 +239,10 @@ final class IntegerProductsTest {
             Matrix ones = Samples.of(1, SEGMENT, (_, _) -> 1);
             float sum = 1 + (SEGMENT - 1) * small;
             Offset<Float> twoSteps = within(small == 0 ? 0 : 2f / 32);
-            assertThat(check(uneven, Samples.transpose(ones), summation).get(0, 0)).isCloseTo(sum, twoSteps);
-            assertThat(check(ones, Samples.transpose(uneven), summation).get(0, 0)).isCloseTo(sum, twoSteps);
+            assertThat(check(uneven, Samples.transpose(ones), summation).get(0, 0))
+                    .isCloseTo(sum, twoSteps);
+            assertThat(check(ones, Samples.transpose(uneven), summation).get(0, 0))
+                    .isCloseTo(sum, twoSteps);
         }
     }
 
@@ -248,7 +250,8 @@ final class IntegerProductsTest {
     @ParameterizedTest
     @FieldSource("DITHERED")
     void theDithersOfTwoOperandsAreUnrelated(Summation summation) {
-        Matrix halves = Samples.of(1, SEGMENT, (_, term) -> term == 0 ? summation.left().highest() : term == 1 ? 0 : 0.5f);
+        Matrix halves =
+                Samples.of(1, SEGMENT, (_, term) -> term == 0 ? summation.left().highest() : term == 1 ? 0 : 0.5f);
         Matrix others = Samples.of(SEGMENT, 1, (term, _) -> term == 0 ? 0 : term == 1 ? 127 : 0.5f);
         assertThat(check(halves, others, summation).get(0, 0)).isCloseTo((SEGMENT - 2) / 4f, within(4f));
     }

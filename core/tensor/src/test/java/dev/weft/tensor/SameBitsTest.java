@@ -29,7 +29,8 @@ final class SameBitsTest {
     /** Of float32, and of what mixed precision adds. */
     private static final String DIGEST = "ddf39b28f46f888d e3cf23f8e398d93c";
 
-    private static final String INTEGER_DIGEST = "998f82fac683d56";
+    /** Of products that round to the nearest, and of one that dithers. */
+    private static final String INTEGER_DIGEST = "998f82fac683d56 bdfd22584a48b97f";
 
     /** Of orthogonal tiles in 8 bits, and of Rice's code. */
     private static final String CODE_DIGEST = "70cbc2fbf43dcc77";
@@ -105,7 +106,10 @@ final class SameBitsTest {
             requireSameBitsFromBytes(a);
             Matrix mirrored = Matrix.zeros(12, 9);
             Products.multiply(b, true, a, true, mirrored, false, Summation.inOrder(Quantization.UNSIGNED), 0);
-            return Long.toHexString(Fingerprint.of(mirrored, Fingerprint.of(c, 0, 0, 0), 0, 0));
+            Matrix gradient = Matrix.zeros(12, 12);
+            Products.multiply(b, true, b, false, gradient, false, Summation.inOrder(Quantization.SIGNED_DITHERED), 0);
+            return Long.toHexString(Fingerprint.of(mirrored, Fingerprint.of(c, 0, 0, 0), 0, 0)) + " "
+                    + Long.toHexString(Fingerprint.of(gradient, 0, 0, 0));
         }
 
         private static void requireSameBitsFromBytes(Matrix values) {

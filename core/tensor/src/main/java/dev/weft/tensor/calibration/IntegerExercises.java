@@ -39,7 +39,7 @@ final class IntegerExercises {
         return List.of(
                 () -> Products.packLeft(rows, false, false, Quantization.SIGNED, buffer),
                 () -> Products.packRight(square, false, false, Quantization.FULL, buffer),
-                () -> Products.packLeft(square, true, false, Quantization.SIGNED, buffer),
+                () -> Products.packLeft(square, true, false, Quantization.SIGNED_DITHERED, buffer),
                 () -> Products.packRight(rows, true, false, Quantization.FULL, buffer),
                 product(Arena.ofAuto(), 8, 64, 128),
                 streamedWeights(),
