@@ -1,1 +1,81 @@
-# Dither
+# Dither: small rows beside large ones
+
+**The problem.** In 8 bits, a deep network [gave a rare label up to twice its rate](bugs/eight-bits-predict-a-rare-label-too-high.md). A weight's gradient is a sum over the batch, so 256 rows share one scale.
+A rare row's error takes up its 127 steps, and a common row's 0.005 is then a third to two thirds of a step. Many round to zero, always, and what pushes the probability down is lost.
+Skewed labels and uneven weights of rows make the same pattern. The trials of [8-bit precision](int8-precision.md) had even labels and few layers, and missed it.
+
+| Option | Verdict |
+|---|---|
+| Float32 for such labels | The first mend: "Keep a network with a rare label in float32 unless it asks for 8 bits". It halved the speed, and missed stored models, regressions and users' programs. Taken back |
+| Rare rows in segments of their own | Not built. It knows only of classes |
+| Moving each row's scale from the errors to the activations | Not built. The activations have seven bits, and would then be swallowed instead |
+| A dither by row and column | Not built. Every packing would need its place in the whole matrix, for independent noise that is small anyway |
+| **A dither by the row's place in its segment** | Built, as `Quantization.dither`. Segments never move, so it needs no state and no layout changes a bit |
+
+A segment's 256 dithers are evenly spaced between -1/2 and 1/2 of a step. Rows land at random, so a value is right on average to 1/512 of a step, and a whole segment to half a step, of at least 64 in its largest value.
+The noise is at most 8 steps a segment. Zeros and whole steps do not move, and errors have been rounded by rows already, so among rows of like size most are not touched.
+
+Both operands are dithered, since a program that multiplies by transposed weights has its errors on the left. With one sequence for both, two halves would round up together and give twice their product. So the strides differ.
+Scoring and exports are as they were. Stored models get the dither when they train on, since [bits are promised within a release](equal-bits-within-a-release.md).
+
+## A rare label
+
+The label has 0.55%, and batches have 4,096 rows. Only the rounding differs between the first two rows of a seed, which confirms the cause. This is predicted over actual on 8,000 new rows, and the last expected loss.
+
+| Eleven layers of 256, 3 million rows | Seed | Step 100 | 200 | 300 | 400 | 500 | 600 | Loss |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| To the nearest | 1 | 1.22 | 1.20 | 1.14 | 1.13 | 1.13 | 1.76 | 0.0333 |
+| Dithered | | 1.02 | 1.01 | 0.98 | 0.97 | 0.99 | 0.94 | 0.0325 |
+| Float32 | | 1.02 | 0.98 | 0.97 | 0.97 | 0.97 | 0.98 | 0.0325 |
+| To the nearest | 2 | 1.16 | 1.17 | 1.35 | 1.13 | 1.21 | 1.40 | 0.0323 |
+| Dithered | | 0.98 | 1.00 | 1.03 | 0.92 | 0.95 | 0.92 | 0.0321 |
+| Float32 | | 1.01 | 0.98 | 0.97 | 0.99 | 0.98 | 0.97 | 0.0323 |
+| To the nearest | 3 | 1.17 | 1.22 | 1.22 | 1.14 | 0.91 | 1.08 | 0.0320 |
+| Dithered | | 1.02 | 0.95 | 0.93 | 0.95 | 0.99 | 0.95 | 0.0323 |
+| Float32 | | 0.97 | 0.98 | 0.98 | 0.96 | 0.96 | 0.95 | 0.0324 |
+
+The means are 1.21, 0.97 and 0.98. Dithered readings scatter about twice as far as float32's. The biased runs often had a slightly lower loss than either, until they ran away. We do not know why.
+
+| Eleven layers, 20 million rows, one seed | Step 200 | 300 | 400 | 431 | 500 | Last loss |
+|---|--:|--:|--:|--:|--:|--:|
+| 1,024 wide, to the nearest | 1.04 | 1.35 | 1.88 | | 2.18 | 0.0344 |
+| Dithered | 0.95 | 1.02 | 0.97 | | 0.99 | 0.0321 |
+| Float32 | 0.97 | 0.95 | 0.95 | | | 0.0321 |
+| 2,048 wide, as in `desk`, to the nearest | 1.01 | 1.30 | 1.82 | 1.88 | | 0.0334 |
+| Dithered | 0.97 | 0.93 | 0.85 | 0.86 | 0.90 | 0.0322 |
+
+**The last row is 10 to 15% too low,** although its loss kept falling. Scoring those weights in float32 gave 0.88. That size has no run in float32, so we cannot say whether the dither's noise has a part in it.
+
+## What it costs
+
+`weft bench learning --width 256 --layers 4 --batch 1024 --iterations 1000` has even classes. These are the rows that the dither needed for the loss of the old rounding.
+
+| Seed | Step 250 | 500 | 750 | 950 | Last loss: old, new |
+|--:|--:|--:|--:|--:|---|
+| 1 | 1.00 | 1.00 | 1.02 | 1.01 | 0.2967, 0.2966 |
+| 2 | 0.99 | 1.01 | 1.00 | 0.99 | 0.3018, 0.3025 |
+| 3 | 1.01 | 1.00 | 1.01 | 1.00 | 0.2900, 0.2899 |
+
+The one loop that rounds columns has an addition and a minimum more, also for weights, whose dither is 0. This is a thread's time on a busy Emerald Rapids, in turn.
+
+| | Old | New |
+|---|---|---|
+| Packing 512 by 2,048 on the right, ns an element | 0.316; 0.304; 0.304 | 0.342; 0.336; 0.339 |
+| On the left | 0.391; 0.377; 0.379 | 0.426; 0.415; 0.380 |
+| Their gradient, with its packing, ms | 11.2; 10.0; 10.0 | 10.7; 10.1; 10.2 |
+| The three jobs above, s. Old and new ran at the same time | 18.8; 16.1; 15.2 | 19.1; 17.2; 15.9 |
+
+## The other roundings on the way back
+
+Errors are rounded, sent and multiplied by the weights with a scale for each row, so no row can swallow another. The gradients' sums are float32, and the wire's codes lose nothing.
+
+**But [the grid](integers-on-the-wire.md#the-grid) had a fixed finest step,** 2^-38 for errors. They shrink with the batch and the width, and in `full` a common row's segments could fall below it.
+This is the backward product alone, with random operands of the sizes that `full` starts with. Each cell has the share of the true sum that is kept, and the relative error.
+
+| A row's error at the output | 0.005 | 0.0005 | 0.0001 | 0.00005 | 0.00001 | 0.000002 |
+|---|---|---|---|---|---|---|
+| 2^-38 | 1.00, 0.03 | 1.00, 0.26 | 0.31, 0.97 | 0, 1 | 0, 1 | 0, 1 |
+| **2^-44** | 1.00, 0.03 | 1.00, 0.03 | 1.00, 0.03 | 1.00, 0.05 | 1.01, 0.21 | 0.61, 0.91 |
+
+So the step now halves with each doubling of the batch beyond 128 rows. The grid spans 53 bits, so its limit falls as far. A mean loss has the same room at every batch size as it had at 128, and a summed one has less.
+No network was trained with a rare label at a width that has a grid. **At `full`'s width, rows whose error is under about 3 in a million are still lost.**

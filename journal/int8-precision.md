@@ -20,7 +20,7 @@ So the option makes the rounding, and a printed program ends with a comment that
 
 These follow from arithmetic. We did not train with the other choice.
 
-- **The output's error.** With 200 classes it is about -1 at the label and 0.005 elsewhere. A step of 1/32 leaves only the label, so nothing would push the other classes down.
+- **The output's error.** With 200 classes it is about -1 at the label and 0.005 elsewhere. A step of 1/32 leaves only the label, so nothing would push the other classes down. The same holds among the rows of a gradient, which we saw only later: see [the dither](dither.md).
 - **The features, going forward.** The roundings of hidden units are independent, and average out over the width. That of a feature reaches every unit alike, and one wild column would flatten 255 others.
 - **Sparse features,** whose products already cost little, and **products without a batch,** as in an optimizer or a solver.
 
