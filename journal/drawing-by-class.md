@@ -449,6 +449,9 @@ At first, a label whose commonest class has over 95% therefore stopped getting 8
 - Put a batch's rare rows next to each other, so that only one segment in sixteen has any.
 - Never let the rare rows fall under a twentieth of a batch. They would then repeat more.
 
+**A second person** refitted seven models of 45dc9e81 and one that is drawn by class to a new class of 0.3%. After 150 steps those with an average predicted 0.9 to 1.4 of its weighted rate, and one with a named rate and so no average 0.38.
+Earlier versions kept their bits through restores in both directions, `ALTER`, widening and a search. Clones and a promotion trained on, and an export that was imported predicted the same bits.
+
 ## What is left
 
 - With one rare row in a batch or fewer, probabilities are still 3 to 5% too low on average.

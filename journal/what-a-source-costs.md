@@ -77,7 +77,7 @@ is in one with a chance that grows with its weight, and counts for as many fewer
 A fit takes its usual sample, and then looks for all rows of over 64 times that sample's mean, in the stage that looks for other classes. If those have over 1% of the weight, or one sampled row has, it fits to all rows, at the old cost. Its jobs still draw first.
 
 - The weight must come from the id's table. Otherwise the model keeps the old order.
-- The pilots' bound is fixed at the fit. Weights that shrink 64 times fail a job, which asks for a `REFIT`. Weights that grow enlarge the pilots, which the plan of the stages does not foresee.
+- The pilots' bound is fixed at the fit. Weights that shrink 64 times [make a job count all rows](#what-a-second-person-found-in-these). Weights that grow enlarge the pilots, which the plan of the stages does not foresee.
 - A wrong guess at the portions' limit always costs a scan, since the heaviest row is not known.
 - Rare keys are hidden from the start once a row has portions, so such a model with embeddings still joins everything.
 - Only mild weights were timed.
@@ -91,6 +91,29 @@ The fit could not keep the rows itself, since the check prefers rows with values
 
 Every node fetched it whole from the same three. It is now stored in a part for each node, of at least 256 kB and at most 128 parts, and each node begins with another. By arithmetic, a holder among 100 nodes then sends
 one filter's bytes, and not 33. That has not been measured on many machines.
+
+### What a second person found in these
+
+**A job whose weights or rows had shrunk 64 times failed, and asked for a `REFIT`.** Under 45dc9e81 it ran, and both are ordinary: weights that decay with age, or a view that narrows from all history to the last day.
+A pass that finds its pilots so thin now scans again and counts every row. That costs the old way's full join on top, until the next `REFIT`.
+
+| Option | Verdict |
+|---|---|
+| Keep the refusal | A schedule loses its nights until someone comes. Replaced |
+| Enlarge the pilots step by step | Cheaper for a source that has shrunk a little, but each step is a scan. Not built |
+| Have the sampler decide | The count for epochs and the held-out rows' own pass would keep the thin pilots. Not built |
+| **Have each pass decide, for the training and the held-out rows apart** | Built. The choice rests on the snapshot alone, so all passes over it count alike |
+
+The rest ran on three nodes, with 2.4 million shipments and twice as many readings.
+
+| Tried | Outcome |
+|---|---|
+| A fit to mild weights, and then a Pareto tail of index 1.2 in which the heaviest 1% of the rows are true | Weighted, the model predicted 0.405 for 0.398 |
+| Weights that grew 10,000 times, shrank 40 times, or were mostly 0 and NULL | The jobs ran. The first took 13 s for 5 to 9, since its pilots hold all rows |
+| A node killed early in a `REFIT`, and then the leader in a weighted scan | The quiet run's fingerprint and held-out loss |
+| A node killed late in a `REFIT` | It failed, since a block had one live holder, and changed nothing |
+| A refit that negates a feature | Not published |
+| The same tables as a folder of Parquet files | The jobs and refits ran, but a folder has no count of rows, so it is never drawn first. Its model then has other bits than its stored copy's, with or without weights. The guarantees now say so |
 
 ## Wrong guesses
 

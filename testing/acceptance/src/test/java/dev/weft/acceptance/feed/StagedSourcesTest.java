@@ -132,10 +132,30 @@ final class StagedSourcesTest {
             assertThat(create(sql, model.formatted("w")).toString()).contains("all figures are estimated");
             sql.execute("INSERT INTO loads VALUES ('new', -1, 0, false)");
             assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("at least 0");
-            sql.execute("UPDATE loads SET w = abs(w) / 1000");
-            assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("too small for");
-            sql.execute("ALTER MODEL m REFIT");
+        }
+    }
+
+    /** The one row that stays heavy has nine tenths of the weight, and is in no pilot. */
+    @Test
+    void weightsOrRowsThatShrinkFarAreCountedWhole() {
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE crates AS SELECT DISTINCT id, 1e0 AS w, x, day FROM shipments WHERE id > ''");
+            String model =
+                    ", id = 'id', sample_weight = 'w', holdout = 'day > 100') AS SELECT id, w, day, t, x > 0 AS late FROM crates LEFT";
+            assertThat(create(sql, model + OF_SHIPMENT).toString()).contains("estimated from a sample");
+
+            sql.execute("UPDATE crates SET w = 1e-5 WHERE id <> to_base(7711 * 7919, 36)");
             sql.execute("TRAIN MODEL m TO VERSION 1");
+            assertThat(resultIn(sql, 1).getFirst()).endsWith(sql.value("SELECT count(*) FROM crates"));
+            assertThat(
+                            sql.longValue(
+                                    "SELECT count_if(id = to_base(7711 * 7919, 36)) FROM TABLE(training_batch(model => 'm', iteration => 1))"))
+                    .isBetween(4L, 24L);
+
+            sql.execute("UPDATE crates SET w = IF(x > 0.9999, 1, 0)");
+            long rows = sql.longValue("SELECT count(*) FROM crates WHERE w > 0");
+            sql.execute("TRAIN MODEL m TO VERSION 2");
+            assertThat(resultIn(sql, 2).getFirst()).doesNotContainNull().endsWith(rows);
         }
     }
 

@@ -39,6 +39,14 @@ public final class DrawById {
     /** Rows are chosen by weights that have not been rounded to floats yet. */
     private static final double ROOM_FOR_ROUNDING = 0.999;
 
+    /** A pilot that has shrunk more, in rows or in their weights, would miss the size of its source by several percent. */
+    private static final int SHRINKING_MAX = 64;
+
+    /** The sides of which all rows are counted, since their pilots have shrunk too far. */
+    public record Census(boolean trained, boolean heldOut) {
+        public static final Census NONE = new Census(false, false);
+    }
+
     private final Encoding encoding;
     private final Encoding.IdSample sample;
     private final Optional<PredictionTarget.Classes> classes;
@@ -70,8 +78,32 @@ public final class DrawById {
         return IdRange.sample(Math.min(PILOT_BITS_MAX, IdRange.bitsFor(rows, PILOT_ROWS)));
     }
 
+    /**
+     * What a draw that has found these counts needs. Each side goes by its own pilots alone, so all draws of a snapshot that see it count it alike.
+     * One that only scores uses no counts.
+     */
+    Census censusFor(SourceScan.Draw draw, DrawCounts found) {
+        if (!draw.census().equals(Census.NONE)
+                || !draw.heldOut().stream().allMatch(SourceScan.Hold.class::isInstance)) {
+            return draw.census();
+        }
+        boolean byShare = encoding.holdout().isPresent();
+        boolean fewRows = Arrays.stream(found.rows()).sum() < encoding.trainingRows() / SHRINKING_MAX;
+        boolean lightRows = encoding.meanWeightOfDrawnIds()
+                .filter(mean -> found.meanOwnWeight() < mean / SHRINKING_MAX)
+                .isPresent();
+        boolean fewHeldOut = Arrays.stream(found.heldOut()).sum()
+                < heldOutGuess().stream().mapToLong(Long::longValue).sum() / SHRINKING_MAX;
+        return new Census(
+                (fewRows || lightRows) && (byShare || draw.split() != SourceScan.Split.ALL),
+                fewHeldOut && (byShare || draw.split() != SourceScan.Split.NONE));
+    }
+
     /** For how many rows one counts. */
-    long timesOf(Lot lot, long id) {
+    long timesOf(Lot lot, long id, Census census) {
+        if (lot.side() == Lot.Side.HELD_OUT ? census.heldOut() : census.trained()) {
+            return 1;
+        }
         IdRange pilot = pilots[lot.label()];
         double places = lot.side() == Lot.Side.HELD_OUT ? 1 : lot.weight() / weightOfAPlace;
         return pilot.contains(id, places) ? pilot.oneIn(places) : 0;
@@ -99,7 +131,8 @@ public final class DrawById {
     /** Is empty if the draw needs all rows. */
     Optional<WantedRows> wantedBy(SourceScan.Draw draw) {
         SourceScan.Examples examples = draw.examples();
-        if (examples.keyCounters().stream().anyMatch(size -> size > 0)
+        if (!draw.census().equals(Census.NONE)
+                || examples.keyCounters().stream().anyMatch(size -> size > 0)
                 || !draw.heldOut().stream().allMatch(SourceScan.Hold.class::isInstance)) {
             return Optional.empty();
         }

@@ -111,7 +111,7 @@ final class DrawCollector implements KeptCollector {
         private int count(DrawnPage page, int at, boolean held) {
             Lot lot = page.lots()[at];
             int portions = rules.portionsOf(lot);
-            long times = pilots.isPresent() ? pilots.get().timesOf(lot, page.places()[at]) : 1;
+            long times = pilots.isPresent() ? pilots.get().timesOf(lot, page.places()[at], draw.census()) : 1;
             own.counts().addRows(lot, portions, held ? 0 : times, held ? times : 0);
             if (lot.side() == Lot.Side.HELD_OUT) {
                 own.heldOut()[lot.label()] += times;

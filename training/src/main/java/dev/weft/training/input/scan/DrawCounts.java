@@ -93,7 +93,7 @@ public record DrawCounts(
     }
 
     /** Of the training rows, without their classes' weights. There must be a column of weights. */
-    public double meanOwnWeight() {
+    double meanOwnWeight() {
         return Arrays.stream(ownWeights).mapToDouble(ExactSum::value).sum()
                 / (double) Arrays.stream(rows).sum();
     }

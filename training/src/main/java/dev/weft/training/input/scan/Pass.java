@@ -4,6 +4,7 @@ import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.input.order.IdRange;
 import dev.weft.training.source.FrozenQuery;
 import io.airlift.log.Logger;
 import java.util.ArrayList;
@@ -49,8 +50,21 @@ public final class Pass implements AutoCloseable {
         tally = Tally.none(draw);
     }
 
-    /** Makes the first scan. */
+    /** Makes the first scan, and makes it again over all rows if the source has shrunk too far for its pilots. */
     public static Pass over(ScanRunner scans, FrozenQuery source, SourceScan.Draw draw) {
+        Pass pass = scanned(scans, source, draw);
+        DrawById.Census census = DrawById.of(draw.encoding())
+                .map(pilots -> pilots.censusFor(draw, pass.result.counts()))
+                .orElse(draw.census());
+        if (census.equals(draw.census())) {
+            return pass;
+        }
+        pass.close();
+        LOG.info("Sampling again, from all rows: they or their weights have shrunk far, which a REFIT would allow for");
+        return scanned(scans, source, draw.with(census));
+    }
+
+    private static Pass scanned(ScanRunner scans, FrozenQuery source, SourceScan.Draw draw) {
         var pass = new Pass(scans, source, draw, scans.run(source, draw));
         try {
             pass.scan.forEachReport(DrawResult.class, (_, more) -> pass.result = pass.result.plus(more));
@@ -79,13 +93,19 @@ public final class Pass implements AutoCloseable {
                 SourceScan.Examples.NONE,
                 heldOut,
                 encoding.isDrawnById() ? 0 : Bucketing.bucketsOfHashes((long) (encoding.rows() * growth)),
-                Optional.empty());
+                Optional.empty(),
+                DrawById.Census.NONE);
         try (Pass pass = over(scans, source, draw);
                 OpenLease open = scans.store().openScratchLease("The repeated rows of a source")) {
             pass.countCopies();
             pass.finish(Long.MAX_VALUE, open.lease(), taker);
             return pass.result.counts();
         }
+    }
+
+    /** The ids among which it has counted what does not fit the encoding. */
+    public Optional<IdRange> counted() {
+        return draw.counted();
     }
 
     /** Its counts are corrected by each further step. */

@@ -135,6 +135,7 @@ public record SourceScan(String id, String gateway, Task task) {
      *
      * @param hashBuckets among how many buckets the hashes of the rows are kept, or 0 if they are not needed
      * @param counted is present if it also counts the rows and values that do not fit the encoding, among those with these ids
+     * @param census matters only if the rows are drawn by their ids
      */
     public record Draw(
             Encoding encoding,
@@ -142,13 +143,25 @@ public record SourceScan(String id, String gateway, Task task) {
             Examples examples,
             Optional<OfHeldOut> heldOut,
             int hashBuckets,
-            Optional<IdRange> counted)
+            Optional<IdRange> counted,
+            DrawById.Census census)
             implements Task {
         /** A draw counts as few rows up to one in this many. With a larger share, nearly every page has one of them. */
         private static final int FEW_IS_ONE_IN = 8;
 
         Draw with(OfHeldOut other) {
-            return new Draw(encoding, split, examples, Optional.of(other), hashBuckets, counted);
+            return new Draw(encoding, split, examples, Optional.of(other), hashBuckets, counted, census);
+        }
+
+        Draw with(DrawById.Census other) {
+            return new Draw(
+                    encoding,
+                    split,
+                    examples,
+                    heldOut,
+                    hashBuckets,
+                    counted.map(ids -> other.trained() ? IdRange.sample(0) : ids),
+                    other);
         }
 
         @Override

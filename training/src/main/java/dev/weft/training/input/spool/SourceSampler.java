@@ -38,9 +38,6 @@ final class SourceSampler {
     /** A float has few digits of a smaller weight. */
     private static final double MEAN_WEIGHT_MIN = 1e-37;
 
-    /** A pilot that has shrunk more would miss the size of its source by several percent. */
-    private static final int SHRINKING_MAX = 64;
-
     /** What the scans have found out about the source, which spares a later driver finding it again. */
     record Knowledge(Optional<RowCounts> counts, boolean rowsAllDiffer, SourceFigures figures) {}
 
@@ -163,7 +160,8 @@ final class SourceSampler {
                         ? Bucketing.bucketsOfHashes(rows())
                         : 0,
                 Optional.of(DrawById.countedIn(spec.encoding(), spec.skippedShareMax()))
-                        .filter(_ -> counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE));
+                        .filter(_ -> counts.isEmpty() && payload == SourceScan.Payload.EXAMPLE),
+                DrawById.Census.NONE);
     }
 
     private Optional<SpoolIndex> attempt(ScanRunner scans, SourceScan.Draw draw, Request request) {
@@ -172,13 +170,8 @@ final class SourceSampler {
             DrawResult result = pass.result();
             DrawCounts found = result.counts();
             Portions portions = portionsFor(result.candidates());
-            Optional<Double> fittedWeight = spec.encoding().meanWeightOfDrawnIds();
-            if (fittedWeight.isPresent() && found.meanOwnWeight() < fittedWeight.get() / SHRINKING_MAX) {
-                throw new FeedException(
-                        "The model's weights have become too small for the sample of ids by which it is drawn; mend them, or REFIT the model");
-            }
             // A draw before the joins may not have seen the heaviest row.
-            float heaviest = fittedWeight.isPresent()
+            float heaviest = spec.encoding().meanWeightOfDrawnIds().isPresent()
                     ? Float.MAX_VALUE
                     : result.candidates().heaviest();
             if (!portions.agreeWith(drawn.portions(), heaviest)) {
@@ -191,9 +184,9 @@ final class SourceSampler {
             boolean allDiffer = pass.countCopies();
             boolean guessed = !counted;
             learn(SourceFigures.of(found, spec.encoding(), portions));
-            if (draw.counted().isPresent()) {
+            if (pass.counted().isPresent()) {
                 counts = Optional.of(result.findings()
-                        .ofWholeSource(spec.encoding(), draw.counted().get())
+                        .ofWholeSource(spec.encoding(), pass.counted().get())
                         .withConstantLoss(spec.encoding()
                                 .target()
                                 .flatMap(target -> result.labels()
@@ -296,10 +289,6 @@ final class SourceSampler {
     }
 
     private void requireRows(long rows) {
-        if (spec.encoding().isDrawnById() && rows < spec.encoding().trainingRows() / SHRINKING_MAX) {
-            throw new FeedException(
-                    "The model's source has too few rows left for the sample of ids by which it is drawn; bring the rows back, or REFIT the model");
-        }
         if (rows == 0) {
             throw new FeedException("The model's source is empty: its query returns no row with a known label"
                     + (spec.encoding().sampleWeight().isPresent() ? ", except with a weight of 0" : ""));
