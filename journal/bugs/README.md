@@ -266,6 +266,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [JDBC could not read the metadata of a prepared `TRAIN`](jdbc-could-not-describe-a-training.md) |  | fixed |
 | PROMISE | [JSON output quoted a row's decimal beside a time](json-output-quotes-a-decimal-beside-a-time.md) |  | fixed |
 | PROMISE | [A write's reply that was asked for again late got a 404 from a busy gateway](late-repeat-of-a-writes-reply-got-404.md) |  | fixed |
+| PROMISE | [A row pattern got an internal error if it shared an expression with its window](pattern-sharing-an-expression-with-its-window-failed.md) |  | fixed |
 | PROMISE | [`JOIN LATERAL ... USING` gave an internal error](lateral-with-using-was-an-internal-error.md) |  | fixed |
 | PROMISE | [`t.j.a.bigint()` was refused](long-json-path-before-a-method-is-refused.md) |  | fixed |
 | PROMISE | [A window's range of millions of years failed for times of day](long-range-of-times-of-day-overflowed.md) |  | fixed |

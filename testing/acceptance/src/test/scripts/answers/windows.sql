@@ -123,3 +123,17 @@ SELECT rows_matched, spares FROM UNNEST(sequence(1, 1100)) t(n) MATCH_RECOGNIZE 
     DEFINE checked AS multimap_agg(n = 1 OR CLASSIFIER() = 'DECOY', n)[true] = ARRAY[1]);
 > rows_matched | spares
 > 1100 | 1
+
+-- A pattern computes for itself what it shares with its window: here the 3, and x * 2, which PREV takes from another row.
+SELECT id, sum(x * 2) OVER w AS doubled, peak OVER w AS peak FROM (VALUES (1, 5), (2, 1), (3, 4), (4, 6), (5, 2), (6, 7)) t(id, x)
+WINDOW w AS (ORDER BY id MEASURES LAST(x * 2) + 3 AS peak ROWS BETWEEN CURRENT ROW AND 3 FOLLOWING AFTER MATCH SKIP TO NEXT ROW
+    PATTERN (high rising*) DEFINE high AS x > 3 OR x IN (SELECT 1), rising AS x * 2 > PREV(x * 2)) ORDER BY id;
+> id | doubled | peak
+> 1 | 10 | 13
+> 2 | 22 | 15
+> 3 | 20 | 15
+> 4 | 12 | 15
+> 5 | NULL | NULL
+> 6 | 14 | 17
+SELECT * FROM (VALUES 1) t(x) MATCH_RECOGNIZE (MEASURES count(*) AS n PATTERN (a) DEFINE a AS x > ALL (SELECT 0));
+> ERROR: line 1:97: A row pattern cannot use ALL, ANY, MATCH or UNIQUE. Compute that as a column of its input

@@ -73,6 +73,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "OperatorMends",
             "OverflowMends",
             "ParquetMends",
+            "PatternMends",
             "PlanMends",
             "ProtocolMends",
             "RangeSearch",
