@@ -220,6 +220,9 @@ final class MovingFramesTest {
                         FROM TABLE(sequence(1, 500000)) t(n) LIMIT 10)""";
             assertThat(small.longValue(query.formatted(100))).isEqualTo(10);
             assertThatThrownBy(() -> small.rows(query.formatted(500_000))).hasMessageContaining("memory");
+            assertThatThrownBy(() -> small.rows("""
+                    SELECT count(x) FROM (SELECT exact_sum(n * 1e0) OVER (ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS x
+                        FROM TABLE(sequence(1, 530000)) t(n) LIMIT 10)""")).hasMessageContaining("memory");
         }
     }
 }

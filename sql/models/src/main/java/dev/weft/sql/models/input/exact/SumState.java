@@ -34,6 +34,9 @@ public interface SumState extends AccumulatorState {
         private static final int GROUPS_IN_A_PAGE = 1024;
         private static final int REST_BYTES = 200;
 
+        /** This object, its empty map and its arrays' headers. They are most of a single group's state, of which a window holds many. */
+        private static final int OWN_BYTES = 128;
+
         private final Map<Integer, ExactSum> rests = new HashMap<>();
         private double[][] pages = {new double[NUMBERS]};
         private long capacity = 1;
@@ -127,7 +130,7 @@ public interface SumState extends AccumulatorState {
 
         @Override
         public long getEstimatedSize() {
-            return capacity * NUMBERS * Double.BYTES + (long) rests.size() * REST_BYTES;
+            return OWN_BYTES + capacity * NUMBERS * Double.BYTES + (long) rests.size() * REST_BYTES;
         }
 
         /** Copies the current group's state. Only window functions ask for that, and they have a single group. */
