@@ -52,3 +52,19 @@ A merge sort in its place ("Try sorting a window's rows by merging") took fillin
 It also needs 16 bytes for each row that nothing books, so it was reverted. Sorting extracted keys is the next thing to try.
 
 `MovingFramesTest` failed when the tree combined in the wrong order, when the search was off by one, and when memory was not booked.
+
+## A second reading
+
+No answer was wrong. On three nodes, 103 calls over six kinds of frame agreed with the release: ties of `max_by`, zones, padded texts, decimals whose parts pass 128 bits, and `IGNORE NULLS` in the frames of row patterns.
+Three million rows agreed with DuckDB, also when 174 MB were spilled. Sources with twelve kinds of window gave the release's means and scales. `max_by` of n values of up to 70 kB agreed with a plain sort.
+
+Small partitions lost nothing clear. These are processor seconds for 1.5 million rows on one busy node, three runs in turn after a first:
+
+| Rows in a partition | Release | Now |
+|---|--:|--:|
+| 3 | 3.1–3.6 | 2.6–3.7 |
+| 28, of which only the last use a tree | 1.7–2.3 | 1.9–2.8 |
+| 32, each to the end | 3.5–3.7 | 1.8–2.3 |
+
+A tree's state of an exact sum was booked at 56 bytes and takes about 180, since the estimate was made for many groups in one object. It now counts the object too. A sum that two doubles cannot hold still takes more than is booked.
+The trials also met [an older fault of row patterns](bugs/pattern-sharing-an-expression-with-its-window-failed.md).
