@@ -75,3 +75,10 @@ Each figure is one run's median, or a range of those. The last column is one run
 
 **Bad runs.** In the release's first run, its corrections did not end within the 165 s that we allowed, and its TPC-H ended when `weft unload` failed, with a message that we had cut off. The same limit ended every run of the appends before its last comparisons.
 Our script also dropped the figures of `LIMIT 10` and the undisturbed lookups' latency, which is why those rows differ from the others.
+
+## A second reading of the window and the shared footers
+
+Five clients checked lookups, ranges and scans of two files of 75 MB on three nodes: after deletions, after the table was replaced, with two copies damaged in their footers and elsewhere, and with the third's node paused. No answer was wrong.
+With every copy damaged or removed, the error named the file as lost, and `system.lost_files` counted the 735,000 live rows that the write-off then took. A footer is kept by its file's id and checksum, so it cannot go stale, and attached catalogs do not use this reader.
+
+One cost was seen in the code, and not measured. Splits wait for a footer in turn and cannot be interrupted meanwhile, so while no holder of a file answers, several queries fail one after another and not at once.
