@@ -96,6 +96,21 @@ On 400 machines a pass took 27 to 39 s, and the end of a second night's job of f
 
 Neither was timed on many machines. Running the passes at once would gain only a fill, since the links set their pace. Scoring the last version during its save would need its weights from memory, and was not built.
 
+### A second person's test of those
+
+We ran four nodes with a build that, after each pass, scored all rows again on the job's nodes and dealt out, and compared each row's bits. In 207 passes none differed, and wherever we asked `evaluate`, it gave the job's loss.
+
+| What we tried | What we saw |
+|---|---|
+| A pipeline, a grid in 8 bits, a grid in mixed precision, and replicas | Passes of 0, 1, 3 and 5 new rows ran on each |
+| Between two nights: a row deleted, an input moved by 1e-9, other keys, bags, vectors, dates and weights, and duplicates | Exactly the changed rows were new |
+| Labels or an input turned round, and a refit that swaps two columns | Each night was withheld |
+| A plain refit, a search and a widening before the next night | Shared rows were taken over, with the same bits |
+| During the pass ahead of a corrupt night: `STOP TRAINING`, a killed worker, a killed leader, and a leader paused for 8 s | Each night was withheld, with `evaluate`'s losses on both samples |
+
+Two things cost time, and stay. A pass ahead that a worker's death ends is not tried again, so it falls to the job's end. And one that a stop cuts short runs on, so the end's first pass took 9.1 s where others took about 5.
+Short memory was tested only in the executor. The three new tests failed once we had undone the overlap and the pass ahead, and left the label out of the digest.
+
 ### The check for a constant
 
 It was not among those passes. Only a model **without** a holdout gets it, and only if its training loss has not beaten a constant's, so there is no pass of the job's nodes from which it could be taken. It still scores from the gateway.

@@ -474,6 +474,7 @@ It held no share of the job in those first three readings, and one in all later 
 **The benchmark itself had broken.** Its first start, with the seed 407135, took one reading and no more. It read every packed manifest as a map, and the record of a merge, which is new, is a list. The exception would have shown only
 when the analysts had ended, two hours later. We ended that start after six minutes. The benchmark now knows a page of history by its definitions, so a layer of deleted rows explains no growth either, and a failed reading ends the night at once.
 Its limits, timing and workload are as they were.
+Someone who did not write that change read it, and accepts it. Every page has definitions, and fewer pages can only explain fewer bytes, so the check of the disks is at least as strict. A failed reading still fails the night.
 
 Two short nights then ran with `--threads 4` on three busy cores of an Emerald Rapids: one for ten minutes at two queries a second, with the broken readings, and one for 14 at four. We took histograms, heap dumps, the JVM's account of its memory and the collector's log.
 

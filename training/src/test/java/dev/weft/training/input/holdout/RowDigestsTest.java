@@ -59,7 +59,8 @@ final class RowDigestsTest {
         ByteBuffer bytes = ByteBuffer.allocate(rows.length * (Long.BYTES + 14 * columns.size()));
         for (String row : rows) {
             bytes.putLong(1);
-            row.chars().forEach(letter -> bytes.put((byte) 0).putLong(0).putInt(1).put((byte) letter));
+            row.chars()
+                    .forEach(letter -> bytes.put((byte) 0).putLong(0).putInt(1).put((byte) letter));
         }
         return StoredRows.read(columns, bytes.array()).page();
     }
