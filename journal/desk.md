@@ -84,6 +84,43 @@ Two runs differ by far more than 3%, so we measured in two ways that do not comp
 after each commit with those before and after them. And the processor time of all threads but training's and the compilers' does not depend on who waits for whom.
 Both gave about 1.2%, so saving stays as it is. The figures are in [the benchmarks](runs-on-one-machine.md#commits).
 
+## Against the release
+
+We aimed at 1.5 times the steady rate of 45dc9e81 with VNNI, and 1.25 times with AVX2 alone. **The default optimizer misses both.** Old and new ran in turn. The new builds predate the dither in the gradients' operands,
+which none of these figures includes. We had no processor that offered AMX, and did not time a node of `quarter`.
+
+On a Xeon (model 207, VNNI) whose other cores were overloaded, two clusters of **three** one-core nodes stayed up and took turns. Each run was `weft bench desk --server URL --workers 3 --megabytes 30 --iterations 12`, or 40 at batch 512.
+Only the first pair was cold. The uneven widths are 1,009, 4,001, 2,003, 3,001, 1,511, 2,503 and 1,013.
+
+| Steady samples a second | 45dc9e81 | New | Medians |
+|---|---|---|--:|
+| Muon | 2,209; 2,337; 2,565 | 2,447; 2,731; 3,096 | 1.17 |
+| Muon, uneven widths | 2,876; 3,249; 3,785 | 3,419; 4,323; 3,841 | 1.18 |
+| SGD | 2,817; 3,329; 3,061 | 3,266; 3,619; 3,374 | 1.10 |
+| Adam | 2,543; 2,685; 2,582 | 2,864; 3,334; 3,212 | 1.24 |
+| Muon, batch 512 | 1,090; 993; 1,306 | 1,136; 1,222; 1,265 | 1.12 |
+| Muon, residual | 2,177; 2,032; 1,902 | 2,417; 2,472; 1,961 | 1.19 |
+
+Scoring 87,890 rows with the first model took 13.7 s before and 14.4 after, with 31.8 and 32.3 s of processor time. That is one run: our repeats took half a second of it, so they cannot have scored the rows again.
+
+On an EPYC (Zen 3, AVX2 alone) with 32 virtual cores and nothing else to do, each run started **eight** cold nodes. The first two rows ran side by side for 50 s, and the other four for 32 s, which filled the machine.
+
+| Steady samples a second | 45dc9e81 | New | Medians | Median seconds of arithmetic |
+|---|---|---|--:|---|
+| Muon | 2,105; 2,849; 2,611 | 2,557; 2,878; 2,659 | 1.02 | 1.10, 1.05 |
+| Muon, uneven widths | 2,871; 3,621; 2,829 | 2,858; 3,626; 4,076 | 1.26 | 0.90, 0.75 |
+| SGD | 2,336; 2,448; 1,885 | 2,294; 2,324; 1,910 | 0.98 | 1.17, 1.18 |
+| Adam | 2,258; 1,843; 2,489 | 2,167; 2,457; 1,621 | 0.96 | 1.17, 1.16 |
+| Muon, batch 512 | 857; 791; 764 | 822; 547; 681 | **0.86** | 0.30, 0.30 |
+| Muon, residual | 1,308; 1,799; 1,748 | 1,252; 1,418; 1,851 | **0.81** | 1.39, 1.34 |
+
+Two of the three uneven pairs are level, so 1.26 does not show that its target is met. Over the whole statement, Muon had 1,426, 1,919 and 1,919 before, and 1,861, 2,157 and 2,049 after.
+
+**The last four rows are slower, and we do not know why.** Their ranges overlap and their arithmetic is equal; what varies is the wait for the slowest node, from 0.3 to 1.3 s at batch 4,096. These runs were too short: the residual ones had
+four to eight iterations, so they mostly time compiling. The new build also got fewer of them done (5, 4 and 6, against 5, 8 and 7). We suspect that it compiles more, such as Muon's integer tiles. Runs of minutes, one at a time, would tell.
+
+PyTorch's DDP, in float32 since that processor lacks bfloat16, did 1,106, 1,127, 1,128 and 1,134 in four copies at once. Our steady rate with SGD is 1.7 to 2.1 times that, as the release's already was. It was conda-forge's build, with a BLAS that we did not tune for this processor. DDP was not run on the Xeon.
+
 ## The trace
 
 It has still not been opened in Perfetto. We tried to install Perfetto's trace processor, and had no source for it. Our own scripts read the file as JSON.

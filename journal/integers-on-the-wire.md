@@ -111,6 +111,7 @@ The bound at which rounded rows go plain, 2 ns, would have been simpler, but it 
 
 Each block says which form it has, and one that is ragged or needs more than 16 bits keeps Rice's code. A plain block ignores the gate, since the sums that it closes are dropped later anyway. No result changes.
 **This helps only sums of over 4,096 terms that are split within one machine, or on links as cheap.** We put the gain there at 2% of a job, which is below what we can time. Between the real machines nothing changes.
+Three layers of 4,500 on a grid of three nodes showed no gain: 2,446, 2,257 and 2,619 samples a second before, in turn with 1,993, 2,808 and 2,548 after, on a very busy machine. All six had one fingerprint.
 
 ## One bit less, in long runs
 
