@@ -78,4 +78,24 @@ This is the backward product alone, with random operands of the sizes that `full
 | **2^-44** | 1.00, 0.03 | 1.00, 0.03 | 1.00, 0.03 | 1.00, 0.05 | 1.01, 0.21 | 0.61, 0.91 |
 
 So the step now halves with each doubling of the batch beyond 128 rows. The grid spans 53 bits, so its limit falls as far. A mean loss has the same room at every batch size as it had at 128, and a summed one has less.
-No network was trained with a rare label at a width that has a grid. **At `full`'s width, rows whose error is under about 3 in a million are still lost.**
+**At `full`'s width, rows whose error is under about 3 in a million are still lost.**
+
+## A second tester
+
+**No bit depended on the layout.** Eight models had ragged batches from 257 to 1,100, `tanh` with dropout, residual blocks with heavy rows, embeddings, a series, dense features, transposed weights, and a layer of 4,400.
+Each had one fingerprint on six geometries of a cluster that mixed VNNI, AVX2 and Java's kernel, and the two that we tried kept it through a kill. Eleven versions of the last release predicted and exported the same bytes.
+
+**Other uneven errors learn as in float32.** These networks have eight layers, of 256 unless stated, no bins, 1.5 million rows, and batches of 2,048. Each cell is for step 400, by seed: predicted over true, and the root mean square error on 4,000 new rows.
+
+| | To the nearest | Dithered | Float32 |
+|---|---|---|---|
+| A regression whose label is 0 in 99.6% of the rows | 0.88, 0.32; 1.07, 0.32; 1.35, 0.50 | 1.01, 0.25; 1.03, 0.24; 1.02, 0.27 | 1.06, 0.26; 1.04, 0.24; 1.06, 0.28 |
+| A class of 0.4% whose rows weigh 250 | 0.98, 0.048 | 0.98, 0.051 | 0.98, 0.052 |
+| A regression with heavy-tailed weights | 0.97, 0.084 | 0.95, 0.082 | 0.96, 0.085 |
+| A class of 0.4%, never thinned, with one layer of 4,200 between two of 128 | Not run | 0.95, 0.29; 1.18, 0.31 | 1.06, 0.23; 1.02, 0.23 |
+
+So the skewed regression had been hit, and is cured. Weights had not, presumably since a heavy row is fed as several lighter ones. In the last row, whose error is relative to the rate, 8 bits were a third worse in both seeds.
+
+**The lower limit breaks some programs that worked.** One sums its squared errors over 4,096 rows, has labels from 150 to 450, and a layer of 4,200. The last release trained it for 40 steps, and it now diverges at the first. Labels a fifth as large still train.
+The standard network diverged too, with unscaled labels of one to three million. Both must ask for `'int8'`. The job fails and says so, and the changelog has the step.
+We considered the finer step only for a loss that visibly divides by the batch size. But one that divides by its total weight would then lose small errors silently, which is worse than failing.

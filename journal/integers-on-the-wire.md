@@ -113,6 +113,9 @@ Each block says which form it has, and one that is ragged or needs more than 16 
 **This helps only sums of over 4,096 terms that are split within one machine, or on links as cheap.** We put the gain there at 2% of a job, which is below what we can time. Between the real machines nothing changes.
 Three layers of 4,500 on a grid of three nodes showed no gain: 2,446, 2,257 and 2,619 samples a second before, in turn with 1,993, 2,808 and 2,548 after, on a very busy machine. All six had one fingerprint.
 
+A second tester found no loss. Five models on grids had the fingerprints of one node and of the build before, or diverged at the same step: with ragged widths, huge rows, NaN and a kill.
+Five million sums of real products went through messages of mixed efforts, with gates, NaN and segments up to two million times apart, and equalled the direct sums, also with AVX2.
+
 ## One bit less, in long runs
 
 The [trial of Muon's tiles](muon-on-tiles.md#in-8-bits) also tried coarser codes, over three seeds. The first row's ratios are of six seeds. Its layers are one segment wide, and were put on the grid all the same.
