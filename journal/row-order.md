@@ -17,7 +17,7 @@ Only the last was built. The others fell to reasoning.
 | Sort what a writer holds | One group in every few still spans the gap between two splits, and is read for all that lies between |
 | **A split stays with one writer for 128 pages, and the writer untangles pages by their ids and times** | Chosen. It needs no mark on a page, so it serves merges too |
 
-`Strands` holds the pages within the writer's own limit of memory, and encodes them early before any file is ended for want of room. It ends row groups and never files, so there are no more files than before.
+`Strands` holds the pages within the writer's own limit of memory and [its share of the node's](bugs/writers-of-a-union-ran-out-of-memory.md), and encodes them early before any file is ended for want of room. It ends row groups and never files, so there are no more files than before.
 
 Wrong guess: we first let the short ends of splits share row groups, which every range then read. The figures below are from before those ends got their own.
 

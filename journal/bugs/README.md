@@ -396,6 +396,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Views of `SELECT *` broke when an upgrade added columns](views-of-a-star-broke-on-new-columns.md) |  | fixed |
 | PROMISE | [A write that only nodes on replaced disks could take was refused without a remedy](write-beside-stand-ins-named-no-remedy.md) |  | fixed |
 | PROMISE | [A write-off passed over dropped tables and old versions](write-off-passed-over-dropped-tables.md) |  | fixed |
+| PROMISE | [A write from a `UNION ALL` ran out of memory on a small node](writers-of-a-union-ran-out-of-memory.md) |  | fixed |
 
 ## Models
 

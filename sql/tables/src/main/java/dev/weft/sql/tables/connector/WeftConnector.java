@@ -18,6 +18,7 @@ import dev.weft.sql.tables.connector.scope.HandleResolver;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.tables.connector.scope.TableListings;
 import dev.weft.sql.tables.connector.write.Sinks;
+import dev.weft.sql.tables.connector.write.WriterMemory;
 import dev.weft.sql.tables.connector.write.WriterRouting;
 import dev.weft.store.Store;
 import io.trino.spi.HostAddress;
@@ -110,7 +111,7 @@ public final class WeftConnector implements Connector {
                 store,
                 manifestTree,
                 executor,
-                Math.max(heapBytes / 6 / node.self().cores(), 48 << 20));
+                WriterMemory.ofNode(heapBytes, node.self().cores()));
         this.merger = new TableMerger(node, sinks, committer, definitions::handles);
         this.runningChanges = new RunningChanges(node, scopes::oldestRevisionInAnalysis);
         this.backgroundMerges = node.self().gateway()

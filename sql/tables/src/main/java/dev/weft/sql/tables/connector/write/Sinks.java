@@ -39,7 +39,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Makes the writers of this node. */
-public record Sinks(Store store, ManifestTree manifests, Executor executor, long heapBytesEach)
+public record Sinks(Store store, ManifestTree manifests, Executor executor, WriterMemory memory)
         implements ConnectorPageSinkProvider {
     @Override
     public ConnectorPageSink createPageSink(
@@ -135,11 +135,11 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, long
                 write.definition().sortingFields().stream()
                         .mapToInt(write.definition()::indexOf)
                         .toArray(),
-                heapBytesEach / 2,
+                memory.bytesEach() / 2,
                 out);
     }
 
     private TableSink sink(WriteHandle write) {
-        return new TableSink(write, store, manifests, executor, heapBytesEach);
+        return new TableSink(write, store, manifests, executor, memory);
     }
 }

@@ -61,7 +61,7 @@ final class TableSink implements ConnectorPageSink {
     private final WriteHandle write;
     private final Store store;
     private final Executor executor;
-    private final long heapBytesMax;
+    private final WriterMemory memory;
     private final WriterRouting routing;
     private final int[] routingChannels;
     private final List<Type> routingTypes;
@@ -85,7 +85,7 @@ final class TableSink implements ConnectorPageSink {
      */
     private record Slot(FileOrigin origin, int bucket) {}
 
-    TableSink(WriteHandle write, Store store, ManifestTree manifests, Executor executor, long heapBytesMax) {
+    TableSink(WriteHandle write, Store store, ManifestTree manifests, Executor executor, WriterMemory memory) {
         this.write = write;
         this.newRows = new FileOrigin(
                 kindIfFew(write),
@@ -95,7 +95,7 @@ final class TableSink implements ConnectorPageSink {
                 1);
         this.store = store;
         this.executor = executor;
-        this.heapBytesMax = heapBytesMax;
+        this.memory = memory;
         this.finished = new WrittenFiles(
                 new TreeWriter(manifests, write.lease(), write.table().id()),
                 ManifestEntry.order(write.definition().partitionedBy()));
@@ -169,23 +169,37 @@ final class TableSink implements ConnectorPageSink {
             PendingFile file = pending.get(slot);
             long before = file.heapBytes();
             file.add(page, positions.elements(), positions.size());
-            heapBytes += file.heapBytes() - before;
+            count(file.heapBytes() - before);
             if (file.isFull()) {
                 finishFile(slot, true);
             }
         });
-        while (heapBytes > heapBytesMax) {
+        while (heapBytes > memory.bytesEach()) {
             Slot largest = Collections.max(
                     pending.keySet(),
                     Comparator.comparingLong(slot -> pending.get(slot).heapBytes()));
-            PendingFile file = pending.get(largest);
-            long before = file.heapBytes();
-            boolean shrunk = file.shrink();
-            heapBytes += file.heapBytes() - before;
-            if (!shrunk) {
+            if (!shrink(pending.get(largest))) {
                 finishFile(largest, pending.size() == 1);
             }
         }
+        for (PendingFile file : pending.values()) {
+            boolean shrinks = true;
+            while (shrinks && memory.isCrowdedBy(heapBytes)) {
+                shrinks = shrink(file);
+            }
+        }
+    }
+
+    private boolean shrink(PendingFile file) {
+        long before = file.heapBytes();
+        boolean shrunk = file.shrink();
+        count(file.heapBytes() - before);
+        return shrunk;
+    }
+
+    private synchronized void count(long moreBytes) {
+        memory.change(heapBytes, heapBytes + moreBytes);
+        heapBytes += moreBytes;
     }
 
     @Override
@@ -311,8 +325,8 @@ final class TableSink implements ConnectorPageSink {
     private void finishFile(Slot slot, boolean full) {
         checkNotAborted();
         try (PendingFile file = pending.remove(slot)) {
-            heapBytes -= file.heapBytes();
             ManifestEntry entry = file.finish(full);
+            count(-file.heapBytes());
             finished.add(entry);
             file.movesTo(entry.ref()).ifPresent(ofFile -> {
                 moves.add(ofFile);
@@ -321,7 +335,7 @@ final class TableSink implements ConnectorPageSink {
             finishedBytes += entry.tree().bytes();
         }
         // A merge that sorts notes some bytes for every row, which can be far more than its files have.
-        if (heldMovesBytes > heapBytesMax / 8) {
+        if (heldMovesBytes > memory.bytesEach() / 8) {
             packMoves();
         }
     }
@@ -329,6 +343,7 @@ final class TableSink implements ConnectorPageSink {
     private synchronized void closeFiles() {
         pending.values().forEach(PendingFile::close);
         pending.clear();
+        count(-heapBytes);
         held.clear();
     }
 

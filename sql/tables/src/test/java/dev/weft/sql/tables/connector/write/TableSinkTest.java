@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 final class TableSinkTest {
     private static final Page NULL = new Page(RunLengthEncodedBlock.create(BIGINT, null, 1));
 
-    private final Sinks sinks = new Sinks(null, null, Runnable::run, 1 << 30);
+    private final Sinks sinks = new Sinks(null, null, Runnable::run, new WriterMemory(1 << 30, 1 << 30));
 
     @Test
     void refusesANullThatThePlanLetThrough() {
@@ -37,7 +37,7 @@ final class TableSinkTest {
     /** An older release may have stored such a row, or one that is now too large. */
     @Test
     void optimizingCopiesARowThatWouldBeRefusedAsANewOne() {
-        var sink = new TableSink(write(), null, null, Runnable::run, 1 << 30);
+        var sink = new TableSink(write(), null, null, Runnable::run, new WriterMemory(1 << 30, 1 << 30));
 
         sink.copy(NULL, new FileOrigin(FileOrigin.Kind.DEALT, 1, 1, 0, 2));
 

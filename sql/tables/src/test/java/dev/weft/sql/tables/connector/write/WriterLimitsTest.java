@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,7 +58,7 @@ final class WriterLimitsTest {
 
     @Test
     void rowsThatWaitForTheirNeighboursCountTowardsTheFilesSize() {
-        TableSink sink = sink(TableOperation.CREATE, 1 << 30);
+        TableSink sink = sink(TableOperation.CREATE, new WriterMemory(1 << 30, 1 << 30));
         var random = new Random(1);
         int splits = 60;
         int pages = 2600;
@@ -76,8 +77,31 @@ final class WriterLimitsTest {
     }
 
     @Test
+    void manyWritersShareTheRoomForRowsThatWait() {
+        var memory = new WriterMemory(32 << 20, 32 << 20);
+        List<TableSink> sinks = Stream.generate(() -> sink(TableOperation.CREATE, memory))
+                .limit(11)
+                .toList();
+        int pages = 150;
+        for (long page = 0; page < pages; page++) {
+            long first = (page % 20 << 40) + page / 20 * PAGE_ROWS;
+            sinks.forEach(sink -> sink.copy(new Page(block(LongStream.range(first, first + PAGE_ROWS))), ORIGIN));
+        }
+
+        assertThat(sinks.stream().mapToLong(TableSink::getMemoryUsage).sum()).isBetween(16L << 20, 40L << 20);
+        sinks.getFirst().abort();
+        for (TableSink sink : sinks.subList(1, sinks.size())) {
+            assertThat(sink.finishFiles(List.of()).added())
+                    .singleElement()
+                    .matches(file -> file.tree().rows() == (long) pages * PAGE_ROWS);
+        }
+        memory.change(0, 32 << 20);
+        assertThat(memory.isCrowdedBy(32 << 20)).as("all room was given back").isFalse();
+    }
+
+    @Test
     void aMergeThatReordersStoresItsMovesAsItGoes() {
-        TableSink sink = sink(TableOperation.OPTIMIZE, 1 << 20);
+        TableSink sink = sink(TableOperation.OPTIMIZE, new WriterMemory(1 << 20, 1 << 20));
         int rows = 100 * PAGE_ROWS;
         for (long first = 0; first < rows; first += PAGE_ROWS) {
             sink.copy(
@@ -100,7 +124,7 @@ final class WriterLimitsTest {
         return new LongArrayBlock(all.length, Optional.empty(), all);
     }
 
-    private TableSink sink(TableOperation operation, long heapBytesMax) {
+    private TableSink sink(TableOperation operation, WriterMemory memory) {
         var id = new TableColumn("id", "id", "bigint", false, Optional.empty());
         var definition = new TableDefinition(List.of(id), List.of(), List.of(), 1, Optional.empty());
         var table = new Relation.Table(
@@ -112,6 +136,6 @@ final class WriterLimitsTest {
                 lease.lease(),
                 operation,
                 Optional.empty());
-        return new TableSink(write, store, new ManifestTree(store, 1 << 20), Runnable::run, heapBytesMax);
+        return new TableSink(write, store, new ManifestTree(store, 1 << 20), Runnable::run, memory);
     }
 }
