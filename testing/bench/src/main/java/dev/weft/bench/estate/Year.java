@@ -15,7 +15,7 @@ final class Year {
     static final int READINGS = 4;
 
     /** What a shipment and its readings take in one copy, as measured. */
-    static final int SHIPMENT_BYTES = 383;
+    static final int SHIPMENT_BYTES = 325;
 
     static final String SOURCE = """
             SELECT tracking_number, shipped_at, carrier, service, weight_kg, pieces, distance_km, declared_value,
