@@ -81,6 +81,8 @@ The new build was that of "Drop an outdated row that a rebase brought back to th
 - **Changes.** Four old tables took a `DELETE`, which kept their files, and an `UPDATE`; three were then optimized. The rows were those that a script computed from the earlier ones.
 - **Rights.** Each backup was also restored to a node that asks for passwords. The old passwords worked, and 14 statements were allowed or refused as the old grants say.
 
+After "Let a node's writers share the room for rows that wait", format 4's folders and format 1's backup were checked again, with the same results. This time format 4's versions got their third copies too, with the same 58 and 81.
+
 What went wrong:
 
 - The old clusters were made twice, since the check's own script had three mistakes. Its comparison of ONNX files had two.
