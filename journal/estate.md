@@ -95,6 +95,39 @@ Each of the four faults cost one attempt. The five failures came within 16 s in 
 
 **Wrong guesses.** We expected the tables in 500 s, and they took 890 for nine tenths. We expected the faults to cost most, and the first run lost more to disks that were merely busy.
 
+## The whole hour
+
+The question was the same, for the build that has row order, early stops, the quicker end and the filter in parts. It lacks [the dither](dither.md), which changes an iteration's time by about 1%.
+[It ran](runs/20270110T165620-estate-6599e6e.json) on 100 new machines of one **Zen 5** core, with the same disks. They were much quicker than those above, so the shares compare and the rates do not.
+The tables had 1.39 billion shipments, and took **13.6 GB a node,** which is 3.2 times a machine's memory and not four. The new encodings had shrunk a shipment from 383 bytes to 325, and the benchmark now allows for that.
+
+| | The second run | The hour | Target |
+|---|--:|--:|--:|
+| Published rows, over the steady rate times the clock | 59% | **72%** | 85% |
+| The same, by the night's own best twelfth | | 81% | |
+| Rows a second in the night; at best alone afterwards | 537; 907 | 1,254; 1,740 | |
+| `TRAIN` to the first iteration, over one pass | 3.0 | **2.4** | 1.5 |
+| The same, alone afterwards, for a short job | 1.3 | 1.1 | |
+| Lookups' median and p99, ms | 27, 708 | 30, **391**; outside bursts 278 | 100 |
+| Wrong answers; lost writes; failed statements | 0; 0; 5 | 0; 0; 0, of 24,858 | None |
+| Attempts | 5 | 6: one for each fault, and one to line the grids up | |
+| A pass: seconds, and GB from the disks | 80, 130 | 65, 100 | |
+| An append's median, and a correction's, s | 0.25, 11 | 0.19, 5.7 | |
+| From the last commit to the end, s | About 50 | 13 | |
+
+**Three targets are still missed.** The rack was restarted 45 s into the scan, a worker was killed in the eleventh minute and the leader restarted in the nineteenth, and a rack was silent for five minutes from the thirty-first.
+
+| Iterations | Count | Seconds each | Arithmetic | Links, queries and saves | The slowest node | The round trip |
+|---|--:|--:|--:|--:|--:|--:|
+| Until the kill | 73 | 6.62 | 1.87 | 1.64 | 2.50 | 0.56 |
+| Between the leader's restart and the silence | 127 | 5.55 | 1.82 | 1.35 | 1.97 | 0.40 |
+| On 90 nodes, beside repair | 61 | 7.17 | 1.90 | 2.10 | 2.50 | 0.63 |
+| From then on, on all 100 | 233 | 5.76 | 1.74 | 1.40 | 1.85 | 0.74 |
+| Alone afterwards | 34 | 5.15 | 1.85 | 1.20 | 1.63 | 0.47 |
+
+Of the 28 points that are missing, the scan took 4, and the steady rate's being the best stretch of the job alone about 8: that job's own mean was 1,590 rows a second. Analysts, repair and the faults took the rest.
+The five checks took 27 to 38 s each, beside training. The second job's end scored its result in 10 s, and then only 148 rows more for the comparison, in 1.6 s.
+
 ## Disks at their limit
 
 In forty minutes on 100 machines, whose disks move 48 MiB/s, the job lost its catalog, a scan and thirteen attempts, with no fault behind any of them. The cures below were built before the second run, from the first one's logs and counters, unit tests, and one quick disk.
