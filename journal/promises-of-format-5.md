@@ -66,6 +66,22 @@ A source is a page of `docs/`, except for README.md and CHANGELOG.md. The last c
 | P286 | What is restored returns to the very account that owned it, or to nobody. | operating.md; CHANGELOG.md | |
 | P287 | Folders and backups of formats 1 to 4 open whole, and earlier releases refuse format 5. | CHANGELOG.md; upgrading.md | |
 
+## Promised after the list was frozen
+
+Another reader, who had written none of the system, added these from the documents' later changes. A name in capitals is a rule, and any other a test, which injects no fault.
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P288 | `NEAREST` searches a key's sorted history, and gives the row that ranking all pairs would. It ranks them only for floating keys, or a condition that is neither `=` nor a bound. | analysts.md; CHANGELOG.md | `NearestJoinTest` |
+| P289 | A join by `<`, `NEAREST` too, loses no pair beside NaN. | CHANGELOG.md | `answers/joins.sql` |
+| P290 | `IGNORE NULLS`, and moving sums, extremes, deviations and correlations, cost the same however long the frame, with the named exceptions. Only a deviation or correlation outside a model's source may differ, in its last digits. | tables.md; CHANGELOG.md | `MovingFramesTest` |
+| P291 | In `'int8'`, a deep network predicts a rare label at its rate. | CHANGELOG.md | `DrawingByClassTest`, on a small network |
+| P292 | Dithered gradients depend on no cluster, processor or fault. | models.md; CHANGELOG.md | `SAME_BITS`, with `--with "precision = 'int8'"` |
+| P293 | A model whose `REFIT` finds a newly rare class is calibrated. | standard-network.md; CHANGELOG.md | `DrawingByClassTest` |
+| P294 | A source with weights is drawn before its joins if they lie in the table of its `id`. Very uneven weights are fitted to all rows. | training-data.md | `StagedSourcesTest` |
+| P295 | If such a source's rows or weights shrink 64 times, its job joins all rows and does not fail. | training-data.md; CHANGELOG.md | `StagedSourcesTest` |
+| P296 | A table's counts in `system.lost_files` add up to what a write-off takes. | operating.md | `RacingChangesTest` |
+
 ## Promises that were changed or weakened
 
 | Before | Now |
@@ -77,3 +93,6 @@ A source is a page of `docs/`, except for README.md and CHANGELOG.md. The last c
 | A job's counts of rows were exact | They are estimates where it draws before its joins: P271 |
 | A column that a `REFIT` brought could be left out of an input | It cannot: P279 |
 | A scan needed room for three copies of its spool | A long one needs five |
+| A job on attached tables got the bits of a stored copy | Not on a Parquet folder whose copy is drawn before its joins |
+| A stored model in `'int8'` trained on to the bits that it would have had | Its further training is dithered: P292 |
+| Backwards, an 8-bit sum of over 4,096 terms became NaN if 256 of them came to a thousand | It does at 100,000 over the batch size |
