@@ -93,6 +93,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A gateway that was announced away stayed `/ready` for a moment while it refused statements](gateway-was-ready-while-it-refused.md) |  | fixed |
 | PROMISE | [A command failed at a gateway that had just been announced away, though others were named](command-failed-at-a-gateway-that-had-just-left.md) | | fixed |
 | PROMISE | [An announced stop did not wait for a write that named `system.jobs`](write-passed-for-an-operators-statement.md) | | fixed |
+| PROMISE | [A transaction that had already failed held up an announced stop for five minutes](failed-transaction-held-up-a-stop.md) |  | fixed |
 | PROMISE | [`weft away` allowed a stop that halted the catalog](away-allowed-a-stop-that-halted-the-catalog.md) | Q6 | fixed |
 | PROMISE | [One flipped bit in a copy of a node's identity passed for a newer format, and stopped the node](flipped-bit-passed-for-a-newer-format.md) |  | fixed |
 | PROMISE | [For a moment after an absence was confirmed, a second node could still be cleared to stop](fresh-absence-cleared-a-second-stop.md) |  | fixed |

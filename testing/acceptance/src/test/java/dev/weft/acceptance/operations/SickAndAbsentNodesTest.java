@@ -95,6 +95,23 @@ final class SickAndAbsentNodesTest {
     }
 
     @Test
+    void aTransactionThatHasFailedHoldsUpNoStop() {
+        try (Sql failed = CLUSTER.connect(leader.index())) {
+            failed.run("START TRANSACTION READ ONLY");
+            assertThatThrownBy(() -> failed.value("SELECT 1 / 0")).hasMessageContaining("Division by zero");
+            assertThatThrownBy(() -> failed.value("SELECT 1")).hasMessageContaining("transaction is aborted");
+            sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(address));
+
+            Await.until(
+                    "it can be stopped",
+                    () -> shown("health = 'away' AND stop_waits_for IS NULL").contains(true));
+            failed.run("ROLLBACK");
+        } finally {
+            sql.run("ANNOUNCE NODE '%s' BACK".formatted(address));
+        }
+    }
+
+    @Test
     void anAbsentLeaderLetsItsJobsCommitBeforeItHandsOver() {
         sql.execute("CREATE TABLE examples AS SELECT sin(n) x, n % 2 = 0 y FROM UNNEST(sequence(1, 300)) t(n)");
         sql.execute("CREATE MODEL m WITH (label = 'y', hidden = ARRAY[8]) AS SELECT * FROM examples");

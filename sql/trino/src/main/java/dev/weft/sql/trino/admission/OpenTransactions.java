@@ -5,6 +5,7 @@ import static io.trino.spi.StandardErrorCode.QUERY_QUEUE_FULL;
 import com.google.inject.Inject;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryState;
 import io.trino.spi.TrinoException;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Limits the transactions that clients have started. One outlives its statements, and so escapes their limits. */
 public final class OpenTransactions {
@@ -56,8 +58,18 @@ public final class OpenTransactions {
         }
     }
 
+    /** One whose statement has failed does not count. It can only be rolled back, but Trino lists it for five idle minutes. */
     synchronized boolean areOpen() {
-        return users.keySet().stream().anyMatch(transactions::transactionExists);
+        return users.keySet().stream().anyMatch(this::canGoOn);
+    }
+
+    private boolean canGoOn(TransactionId id) {
+        Object state = PrivateField.<Map<TransactionId, ?>>read(transactions, "transactions")
+                .get(id);
+        return state != null
+                && PrivateField.<AtomicReference<?>>read(state, "completedSuccessfully")
+                                .get()
+                        == null;
     }
 
     /** Refuses to let a user into another's transaction, which would lend her the other's rights. */
