@@ -87,7 +87,7 @@ Both gave about 1.2%, so saving stays as it is. The figures are in [the benchmar
 ## Against the release
 
 We aimed at 1.5 times the steady rate of 45dc9e81 with VNNI, and 1.25 times with AVX2 alone. **The default optimizer misses both.** Old and new ran in turn. The new builds predate the dither in the gradients' operands,
-which none of these figures includes. We had no processor that offered AMX, and did not time a node of `quarter`.
+which only the [longer runs](#longer-runs-with-the-dither) include. We had no processor that offered AMX, and did not time a node of `quarter`.
 
 On a Xeon (model 207, VNNI) whose other cores were overloaded, two clusters of **three** one-core nodes stayed up and took turns. Each run was `weft bench desk --server URL --workers 3 --megabytes 30 --iterations 12`, or 40 at batch 512.
 Only the first pair was cold. The uneven widths are 1,009, 4,001, 2,003, 3,001, 1,511, 2,503 and 1,013.
@@ -116,10 +116,46 @@ On an EPYC (Zen 3, AVX2 alone) with 32 virtual cores and nothing else to do, eac
 
 Two of the three uneven pairs are level, so 1.26 does not show that its target is met. Over the whole statement, Muon had 1,426, 1,919 and 1,919 before, and 1,861, 2,157 and 2,049 after.
 
-**The last four rows are slower, and we do not know why.** Their ranges overlap and their arithmetic is equal; what varies is the wait for the slowest node, from 0.3 to 1.3 s at batch 4,096. These runs were too short: the residual ones had
-four to eight iterations, so they mostly time compiling. The new build also got fewer of them done (5, 4 and 6, against 5, 8 and 7). We suspect that it compiles more, such as Muon's integer tiles. Runs of minutes, one at a time, would tell.
+**The last four rows looked slower.** Their ranges overlap and their arithmetic is equal; what varies is the wait for the slowest node, from 0.3 to 1.3 s at batch 4,096. These runs were too short: the residual ones had
+four to eight iterations, so they mostly time compiling. The new build also got fewer of them done (5, 4 and 6, against 5, 8 and 7). We suspected that it compiles more, such as Muon's integer tiles. The longer runs below bear out neither that nor the loss; they leave out SGD.
 
 PyTorch's DDP, in float32 since that processor lacks bfloat16, did 1,106, 1,127, 1,128 and 1,134 in four copies at once. Our steady rate with SGD is 1.7 to 2.1 times that, as the release's already was. It was conda-forge's build, with a BLAS that we did not tune for this processor. DDP was not run on the Xeon.
+
+### Longer runs, with the dither
+
+The processor was again an EPYC (Zen 3: family 25, model 1; AVX2 alone) with 32 virtual cores and nothing else to do. Each run started eight cold nodes, the release's first and the new build's next.
+Two rows ran side by side, on cores 0-7 and 16-23: the first two for 110 s with seed 4417, and the last two for 80 s with seed 5821. No run is left out.
+
+    taskset -c 0-7 weft local start --dir DIR --nodes 8 --port PORT --memory 3G --cores-per-node 1
+    weft bench desk --server URL --megabytes 40 --seed 4417 --seconds 110 --optimizer muon --batch 512    # or --with residual=true
+
+| Samples a second | Iterations | Steady, 45dc9e81 | Steady, new | Medians | Whole, 45dc9e81 | Whole, new | Medians |
+|---|--:|---|---|--:|---|---|--:|
+| Muon, batch 512 | 194 to 218 | 1,040; 1,049; 1,054 | 1,036; 1,100; 1,100 | 1.05 | 892; 928; 975 | 923; 968; 974 | 1.04 |
+| Muon, residual | 48 to 56 | 2,118; 2,044; 2,257 | 2,125; 2,351; 2,343 | 1.11 | 1,798; 1,771; 2,052 | 1,779; 1,982; 2,007 | 1.10 |
+| Muon | 37 to 49 | 2,558; 2,646; 2,374 | 2,461; 2,462; 2,944 | **0.96** | 2,150; 1,890; 2,012 | 1,850; 2,065; 2,464 | 1.03 |
+| Adam | 43 to 54 | 2,751; 2,715; 2,780 | 2,766; 2,741; 3,117 | 1.01 | 2,125; 2,400; 2,401 | 2,404; 2,403; 2,751 | 1.00 |
+
+| Median seconds of an iteration, old and new | Arithmetic | Links | The slowest node | The round trip |
+|---|---|---|---|---|
+| Muon, batch 512 | 0.267, 0.253 | 0.040, 0.040 | 0.079, 0.083 | 0.114, 0.107 |
+| Muon, residual | 1.225, 1.137 | 0.257, 0.244 | 0.330, 0.251 | 0.090, 0.113 |
+| Muon | 1.128, 1.159 | 0.164, 0.159 | 0.301, 0.323 | 0.026, 0.011 |
+| Adam | 1.042, 1.050 | 0.151, 0.146 | 0.270, 0.249 | 0.024, 0.030 |
+
+After each run of the last two rows, the model scored 62,500 rows, and then 62,500 others. These are the client's seconds, with Muon's three models before Adam's:
+
+| Scoring | 45dc9e81 | New | Medians |
+|---|---|---|---|
+| First | 14.0; 14.5; 15.3; 17.0; 12.7; 14.7 | 14.3; 13.2; 14.4; 12.8; 13.8; 14.0 | 14.6, 13.9 |
+| Second | 10.3; 11.5; 11.3; 12.2; 9.3; 10.9 | 10.2; 10.6; 9.5; 10.1; 9.3; 10.7 | 11.1, 10.2 |
+
+**Batch 512, the residual network, Adam and scoring are no slower.** All ranges overlap, so no gain is shown either.
+
+- **With AVX2 alone, the default optimizer has gained nothing that we can measure.** Its pairs are 0.96, 0.93 and 1.24, and in the last one Adam beside it sped up too, so that was probably the host. A loss of a few percent cannot be excluded. We did not time the dither by itself.
+- **It does not compile more.** In the first two rows, the compilers of all eight nodes took 119 to 149 s of processor time before, and 129 to 147 s after, counted from the nodes' start. Both builds planned the same blocks and micro-batches.
+- **The residual network may start more slowly.** In its first 14 s an iteration took 3.0, 2.7 and 2.1 s before, and 3.3, 3.2 and 4.2 after. That is 3 to 7 iterations, all that the short runs had. We did not find the cause, and the whole statement's rate includes it.
+  At batch 512 those figures are 1.06, 0.65 and 0.55 against 0.75, 0.72 and 0.60, so we take its 0.86 for the noise of a full machine.
 
 ## The trace
 
