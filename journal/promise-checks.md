@@ -630,3 +630,45 @@ The checker had just two names, one for its dashboards and one for all other cli
 
 No rule changed, and a full queue in a restart still breaks this one. But a client that sends one statement at a time now always has a place, so a restart that only makes statements pile up shows as time, which the rule does not judge.
 Fewer of the ordinary clients' lookups are beyond their share, too. A second reader accepted it: the promise is to analysts with names of their own, and `HostileClientsTest` still fills the queue. The third run shows little: it had one announced restart, and its faults were not those of the run that broke, perhaps since we named the kinds in another order.
+
+## The last check of format 5
+
+Someone who had written none of the system added [P288 to P296](promises-of-format-5.md#promised-after-the-list-was-frozen) and ran these on seventeen shared cores, at a load of 215 to 330. From the fourth on, the whole suite ran beside them.
+**None showed lost data or a wrong answer. Three broke `RECOVERS`,** one of them through a bug. No rule was changed or added, so of the nine new promises only P292 was judged under faults.
+
+The outside checker's runs, of 1,200 s each and side by side, have the tree of "Drop an outdated row that a rebase brought back to the changelog". The others have that of "Size estate's tables by what a shipment takes in the new encodings", in which a union's writers share their memory. No run has the mend below.
+
+| Run | Seed | Faults | Statements confirmed | Outcome |
+|---|--:|--:|--:|---|
+| The outside checker, three gateways and two workers, retention 20 s | 3590448 | 43 | 14,612 of 24,655 | All 47 rules held |
+| The outside checker, five and five | 9674694 | 45 | 19,945 of 30,570 | All 46 that had something to judge held. No disk was lost |
+| The outside checker, one and five | 3277105 | 42 | 5,047 of 27,448 | **`RECOVERS` broke once.** The other 45 held |
+| `weft faults --nodes 6 --racks 3 --corrections --seconds 480 --storms 0.2 --width 256,4400,256 --iterations 60 --commit-every 5`, in `int8`, with ten kinds and scans of eight pieces | 3541297 | 4 | 1,557 of 4,367 | **`RECOVERS` and `STALLS_EXPLAINED` broke,** and it ended without its last reads. The other 27 were kept |
+| `weft faults --nodes 25 --dedicated --memory 1200M --threads 1 --seconds 360 --storms 0.3 --iterations 100 --commit-every 5` | 2922229 | 0 | 0 of 253 | **`RECOVERS` broke: it could not begin** |
+| The same, with a Linux session for each node | 2922229 | 13 | 3,892 of 4,368 | All 29 kept |
+| The fourth with such sessions, for 360 s, with kills, wiped disks and racks as its kinds | 6545803 | 6 | 3,570 of 4,170 | All 29 kept, with one rack and 27 corrections. It drew no wiped disk |
+
+Most statements that the outside checker did not get confirmed were never taken, by a gateway that was down or away.
+
+### What broke
+
+**A failed transaction held up an announced stop** in seed 3277105, for over the 180 s that the checker allows. That is [mended](bugs/failed-transaction-held-up-a-stop.md), with a test that waited in vain without the mend. A second reader accepted it. There was no time to repeat the run.
+
+**`weft faults` starves its own nodes on a crowded machine.** Linux shares processors among sessions. The suite's nodes and the outside checker's each have one, but all of this rig's share one: its six nodes got 1.45 cores between them. That may be why so many earlier runs were thin.
+Of 25 nodes, the first served after 126 s and only 15 within 234 s, so the cluster was not well within its 180 s. We put `setsid` before each node in a copy of the launcher, and kept the seed, load and limits. Someone who had not made that change accepted it. The rig itself is unchanged.
+
+**Seed 3541297 committed nothing for over 180 s after a worker's pause. That is not mended, and the seed was not repeated.** It had the one session, and a restarted node needed 97 to 253 s to serve.
+The job had just moved to such a node, whose warm-up had left 22 kernels slow. Iteration 41 was cut off after a minute and then took 55 s, where earlier ones took about one. Meanwhile the catalog went from term 22 to 28, and each new driver began again at version 40.
+So it was no deadlock, and we take it for starvation, without having compared with an older build. The job was shown now as waiting for that node and now as running, since work that a node reports ends a stall. The rule wants a reason after 30 s without progress, and got none once.
+The last run has another seed and other kinds, so it does not clear this one.
+
+### Missed targets of time
+
+| Seed | Misses |
+|--:|---|
+| 3590448 | 67 s without a commit after a pause, which a kill of all nodes followed within 7 s. An announced gateway needed 98 s to be fit to stop |
+| 9674694 | 11 s without a read after a worker's cut |
+| 3277105 | 22 and 43 s without a commit after kills of the only gateway, which needed 29 to 39 s to start, and 71 s after a cut that the second kill followed |
+| 3541297 | 27 s without a commit and 13 s without a read after a loss of power, and 12 s without a read after a cut. A commit came 85 s after the witnesses were started again |
+| 2922229 | None by its report, which sets storms no target. Reads ceased for up to 57 s after them |
+| 6545803 | 20 and 41 s without a commit after kills. Its report gives 49 s without a read after the rack's restart, and 73 s after a storm |
