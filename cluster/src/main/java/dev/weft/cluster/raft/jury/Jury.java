@@ -94,10 +94,8 @@ public record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                 .distinct()
                 .toList();
         int kept = ranked.size() >= SEATS ? SEATS : Math.min(ranked.size(), FEW_SEATS);
-        int most = Panel.choose(alive, isSeated).size();
-        // A fourth or sixth seat raises the majority, so it goes once that takes every worker that is well.
-        boolean hasSlack = well.stream().filter(Panel::maySit).count() > most / 2 + 1;
-        int size = kept < PAIR ? 0 : Math.max(kept, hasSlack ? most : 0);
+        int size =
+                kept < PAIR ? 0 : Math.max(kept, Panel.choose(alive, isSeated).size());
         Jury changed = new Jury(Set.copyOf(ranked.subList(0, size)), seats);
         Map<Juror, Boolean> expected = changed.all().stream()
                 .filter(juror -> alive.stream()

@@ -98,17 +98,6 @@ final class JuryTest {
     }
 
     @Test
-    void twoFailedDisksAmongSixWorkersLeaveRoomForADeath() {
-        List<Member> all = workers("abcdef");
-        Jury jury = FIRST;
-        for (String well : List.of("abcdef", "abcdef", "bcdef", "bcdef", "cdef", "cdef")) {
-            jury = jury.next(all, all, workers(well)::contains);
-            assertThat(jury.seats()).hasSize(well.length() > 4 ? 6 : 5);
-        }
-        assertThat(jury.isSatisfiedBy(answers("def"))).isTrue();
-    }
-
-    @Test
     void drainsShrinkAndEndItOnceItHasBeenHeard() {
         Jury ending = FIRST.next(workers("abcd"), workers("abcd"), _ -> true);
         assertThat(ending.isSatisfiedBy(answers("ab"))).isFalse();
