@@ -672,3 +672,35 @@ The last run has another seed and other kinds, so it does not clear this one.
 | 3541297 | 27 s without a commit and 13 s without a read after a loss of power, and 12 s without a read after a cut. A commit came 85 s after the witnesses were started again |
 | 2922229 | None by its report, which sets storms no target. Reads ceased for up to 57 s after them |
 | 6545803 | 20 and 41 s without a commit after kills. Its report gives 49 s without a read after the rack's restart, and 73 s after a storm |
+
+## All outside scripts, on format 5
+
+Someone who had written none of the system traced each script that did not hold. The machine also ran the whole suite and other checks, at a load of 130 to 350. **None showed lost data or a wrong answer.** Two showed regressions: Y11, which is mended, and **Q9, which is not.**
+
+| Batch | On the tree of | Hold | The others |
+|---|---|--:|---|
+| E, G, L, M, R, U, V and W | "Let a job's end score the published version on earlier rows in its test" | 120 | L3, L4, M3, V4 |
+| Y and Z | The same | 11 | Y11 |
+| A to C, H to K and Q, and the first batch's four again | "Drop an outdated row that a rebase brought back to the changelog" | 91 | B14, B21, B204, C14, H4, H5, H12, J6, Q6, Q7, Q9 |
+| D, F, O and S | The same | 56 | F3 |
+| T, X, Y11, A205 and D211 | "Let a node's writers share the room for rows that wait" | 27 | A205 |
+
+| Script | Outcome, and its cause | What shows the case |
+|---|---|---|
+| Y11 | Undecided: [a regression](bugs/writers-of-a-union-ran-out-of-memory.md) broke its set-up | It holds with the mend |
+| Q9 | **Broken:** a regression, which is [open](bugs/failed-disks-keep-an-even-jurys-seats.md). It stops the catalog, and loses nothing | Its known-bug test |
+| H4 | **Broken,** and [open](bugs/restart-with-a-gateway-down-stops-the-catalog.md) | Its known-bug test |
+| H12 | **Broken:** the cluster answered rightly by itself, but one `raft-meta` was still empty at that moment. It answered rightly after a restart too | `GatewayDiskTest.termsThatAFullDiskLeftEmptyCostNothing`, and see below |
+| A205 | **Broken,** since it sends the name that the manual no longer advises | It holds with `system.predict`, the change that it asks for |
+| L3, L4, M3, V4 | Undecided: the machine lacked faketime, and room for V4 | All four held when it had them |
+| B204 | Undecided: its control read 3.1 times the table, twice. A slow machine makes the scan [keep pieces](kept-samples.md), whose copies count as reads | With one piece it holds as it is, at 1.8 times. With four, the control reads 3.1 and the holdout 3.0. `KeptScansTest.heldOutRowsAreThoseOfOneScan` counts the rows exactly |
+| Q6 | Undecided: its control stops two of three witnesses, which `weft away` now rightly refuses | A copy whose control stops one holds. `AbsentGatewayTest.noNodeMayLeaveThatTheCatalogNeeds` has the same state, and asks the rule itself |
+| Q7, C14 | Undecided: they kill two or three of four workers, which [now stops the catalog](witnesses.md#a-panel-that-always-binds) | Copies with a fifth worker hold. `StoreNodeTest.filesThatCannotBeReachedDoNotHoldUpTheRepairOfOthers` is as strict as Q7. `JobFinisherTest` and `LostDisksTest` are narrower than C14, since they do not score while the holders are down |
+| J6 | Undecided: its models of one iteration predict a constant, and are now withheld | A copy that names the version holds, in 80 rounds. `ScorersTest` forces the race |
+| B14, F3 | Undecided at [newer defaults](wrong-by-default.md#outside-scripts-that-a-new-default-stops), as before | Copies with `--force` and with a version hold |
+| B21, H5 | Undecided, [as before](#all-outside-scripts-on-ae213a6a) | Their tests are still narrower than they are, and no copies ran this time |
+
+**H12 was not reproduced.** Two traced runs held. In them two and three of the files were empty when room came back, and the first answer came after 4.2 and 2.8 s. Each gateway tries again every three seconds, so two can answer before the third has rewritten its file.
+We take that for the cause, but the broken run's logs are gone.
+
+In all, 305 of the 318 hold as they are. T8 to T13 ran twice, and held both times. Three tries ended at once on ports that were taken: one of Y11, one of F3's copy, and all of X.

@@ -106,6 +106,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Without a majority, writes that had queued took over a minute to fail](queued-writes-outlasted-an-outage.md) | A3 | fixed |
 | PROMISE | [A node whose clock was reset could not join over encrypted links](reset-clock-keeps-a-node-out-of-encrypted-links.md) |  | fixed |
 | PROMISE | [With one of three gateways down, restarting a second stopped the catalog, although workers were running](restart-with-a-gateway-down-stopped-the-catalog.md) |  | fixed |
+| PROMISE | [Among six workers, two failed disks and one death stop the only gateway](failed-disks-keep-an-even-jurys-seats.md) | Q9 | **open** |
 | PROMISE | [In a cluster without workers, with one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
 | PROMISE | [Gateways that restart together do not serve until half of the workers are up](restarted-gateways-wait-for-workers.md) |  | fixed |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |

@@ -4,7 +4,7 @@
 - **Class:** HANG
 - **State:** fixed
 - **Found by:** the outside check of 377fade0 (Q9)
-- **Reproduction:** Q9
+- **Reproduction:** Q9, which [the sixth seat broke again](failed-disks-keep-an-even-jurys-seats.md)
 - **Test:** `JuryTest.aSickJurorGivesItsSeatToAWorkerThatIsWell`
 
 **How it showed.** Two jurors' disks failed while a sound worker had no seat. A third juror died, every statement failed, and the error named only the dead one.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -95,6 +96,19 @@ final class JuryTest {
                 .hasSize(6)
                 .containsAll(answers("cdefg").keySet());
         assertThat(FIRST.next(workers("abcde"), workers("abcde"), isWell)).isEqualTo(FIRST);
+    }
+
+    @Test
+    @KnownBug(value = "failed-disks-keep-an-even-jurys-seats", failsWith = "three sound workers satisfy the jury")
+    void twoFailedDisksAmongSixWorkersLeaveRoomForADeath() {
+        List<Member> all = workers("abcdef");
+        Jury jury = FIRST;
+        for (String well : List.of("abcdef", "abcdef", "bcdef", "bcdef", "cdef", "cdef")) {
+            jury = jury.next(all, all, workers(well)::contains);
+        }
+        assertThat(jury.isSatisfiedBy(answers("def")))
+                .as("three sound workers satisfy the jury")
+                .isTrue();
     }
 
     @Test
