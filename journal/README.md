@@ -166,6 +166,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Where the time goes](where-the-time-goes.md) | Each phase of the main job on 400 nodes, beside its limit, with its tail and what the nodes waited for |
 | [The user's own night](the-users-night.md) | What 400 nodes of four cores learn with the defaults, and what analysts wait meanwhile |
 | [The night on large tables](estate.md) | How `estate` makes tables larger than memory, and judges a night on them |
+| [The targets of format 5](targets-of-format-5.md) | Each target beside its result, and the bugs that are open |
 | [The suite](testing.md) | How the tests run, and the reviews of changed fault tests |
 
 ## Words

@@ -497,3 +497,32 @@ So we cannot say what the fix gains there. That night **failed** on this gateway
 
 **What can still fail a sound system.** Under G1 a gateway's heap was about 490 MB while it trained and 385 when it did not, so one that begins to train late may break the limit. Forced collections had a part in that.
 And in the tenth night the job took 137 MB while one node had nearly all of it, and about 200 while four shared it evenly. Which happens depends on the speeds that busy cores show.
+
+## The eleventh and twelfth nights
+
+Each ran on three cores of its own, on a machine whose load was about 100, and over 200 for 50 minutes of their second half. The [eleventh](runs/20270110T171849-night-c3defa9.json) had the defaults and the seed 767822, on 17db601a7 with the mends of the readings and of the held-out rows.
+**It failed on memory.** These are kB a minute, against limits of 500.
+
+| Check | Gateway 0 | Gateway 2 |
+|---|--:|--:|
+| Resident memory, with its share of the job | -601 | 585 |
+| Beside the job, by itself | 366 | 85 |
+| The job on all nodes | **804** | **804** |
+| The last two together | **1,170** | **889** |
+| Live heap | 174 | -120 |
+| The disks, beyond what appends explain | 279 | 279 |
+
+So the nodes' own memory kept within the limit, and the whole failure is the job's. Its blocks took 97 MB while two nodes shared them, and 150 to 160 from about the 90th minute, when all four did. We did not find out why the job spread then; the machine's load had doubled shortly before.
+That is a step and no creep, and no node held anything a minute after the job. But the rule counts it, and we left the rule. All 14,520 answers were right, 15 statements were never answered, and the bits equalled the quiet run's up to the last version, 49,695.
+
+The [twelfth](runs/20270110T173624-night-9af2b44.json) had `--threads 4`, and so G1, the seed 992178, and all three mends. **It failed on memory and on the disks.**
+
+| Check | Gateway 0 | Gateway 2 | The tenth night |
+|---|--:|--:|--:|
+| Resident memory beside the job, with all that the job gained | **881** | **1,250** | 1,628 and 3,604 |
+| Live heap | 412 | 318 | 219 and 1,075 |
+| The job on all nodes | 175 | 175 | 664 |
+| The disks, beyond what appends explain | **1,075** | **1,075** | 309 |
+
+The live heaps now keep their limit. Resident memory grows by a half to a third of what it did, and we have not split it into its parts. **We do not know why the disks grew,** which they did not in the eleventh night. Read every eight minutes, their total rose evenly to 1,382 MB, was 1,518 once in the last quarter, and ended at 1,406.
+All 14,456 answers that could be checked were right, 26 statements were never answered, and the bits equalled the quiet run's up to the last version, 54,364.

@@ -254,3 +254,5 @@ and `weft bench report journal/runs` makes this page and its picture from them, 
 | [2027-01-10 14:11:33](20270110T141133-estate-d477f15.json) | d477f15 | `weft bench estate run --server URL --records FOLDER --corrections 1000 --seconds 2160` | 100 of one core |
 | [2027-01-10 14:12:38](20270110T141238-night-f23c0cf.json) | f23c0cf | `weft bench night --threads 4 --seed 105146` | one machine, Intel(R) Xeon(R) Processor |
 | [2027-01-10 16:56:20](20270110T165620-estate-6599e6e.json) | 6599e6e | `weft bench estate run --server URL --records FOLDER --corrections 1000` | 100 of one core |
+| [2027-01-10 17:18:49](20270110T171849-night-c3defa9.json) | c3defa9 | `weft bench night` | one machine, Intel(R) Xeon(R) Processor |
+| [2027-01-10 17:36:24](20270110T173624-night-9af2b44.json) | 9af2b44 | `weft bench night --threads 4` | one machine, Intel(R) Xeon(R) Processor |
