@@ -7,7 +7,7 @@ package dev.weft.cluster.base;
  */
 public final class DataFormat {
     /** What this release writes. */
-    public static final int CURRENT = 5;
+    public static final int CURRENT = 6;
 
     private static final int OLDEST = 1;
 
