@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.FieldSource;
  * {@code src/test/upgrade/README.md} says how they were made.
  */
 final class UpgradeTest {
-    private static final List<String> RELEASES = List.of("93ebad7", "ad0d0f4c", "19a2af73", "377fade0", "45dc9e81");
+    private static final List<String> RELEASES =
+            List.of("93ebad7", "ad0d0f4c", "19a2af73", "377fade0", "45dc9e81", "bcc05fe3");
 
     /** The bits of a classifier that {@code check.sql} trains on. They are format 5's, since older builds divided each batch by its own weights. */
     private static final Map<String, String> TRAINED_ON_WITH_WEIGHTS =
@@ -112,7 +113,7 @@ final class UpgradeTest {
     private static void oldViewsKeepTheirMeaning(String release, Sql sql) {
         assertThat(sql.value("SELECT view_definition FROM information_schema.views WHERE table_name = 'takings'"))
                 .isEqualTo("SELECT sum(price) total\nFROM\n  shop.orders\n");
-        if (List.of("19a2af73", "377fade0", "45dc9e81").contains(release)) {
+        if (isSince("19a2af73", release)) {
             String all = "SELECT * FROM kinds_view WHERE id = 1";
             String before = sql.rows(all).toString();
             String reversed = sql.column("SHOW COLUMNS FROM kinds").reversed().stream()
@@ -221,7 +222,7 @@ final class UpgradeTest {
     }
 
     private static void weightedModelsDivideByTheMeanOfAllRows(String release, Sql sql) {
-        for (String model : release.equals("45dc9e81") ? List.of("classifier", "weighed") : List.of("classifier")) {
+        for (String model : isSince("45dc9e81", release) ? List.of("classifier", "weighed") : List.of("classifier")) {
             assertThat(sql.rows("EXPLAIN (TYPE LOGICAL) TRAIN MODEL %s WITH (derived = false)".formatted(model))
                             .toString())
                     .contains("relative_weights[i]");
@@ -233,7 +234,11 @@ final class UpgradeTest {
     }
 
     private static boolean isBeforeFormat3(String release) {
-        return RELEASES.indexOf(release) < RELEASES.indexOf("377fade0");
+        return !isSince("377fade0", release);
+    }
+
+    private static boolean isSince(String first, String release) {
+        return RELEASES.indexOf(release) >= RELEASES.indexOf(first);
     }
 
     private static void theInterruptedJobHasEnded(Sql sql) {
@@ -267,7 +272,7 @@ final class UpgradeTest {
 
     /** Both models have a holdout and no id. A rate this low leaves the weights alone, so only other rows could change the loss. */
     private static void noRowChangesSides(String release, Sql sql) {
-        if (RELEASES.indexOf(release) >= RELEASES.indexOf("19a2af73")) {
+        if (isSince("19a2af73", release)) {
             double before = sql.doubleValue("SELECT holdout_loss FROM repeated.versions WHERE version = 10");
             sql.execute("ALTER MODEL repeated SET (learning_rate = 1e-30)");
             sql.execute("TRAIN MODEL repeated TO VERSION 20");
