@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 /** What the documents point at must be there, also after a move or a new heading. */
 final class ReferencesTest {
     private static final String BUGS = "journal/bugs";
-    private static final Pattern BUG_LINK = Pattern.compile("]\\((?:\\.\\./)?" + BUGS + "/([a-z0-9-]+)\\.md\\)");
+    private static final Document README = new Document(Path.of("README.md"));
+    private static final Pattern KNOWN_ISSUES = Pattern.compile("(?ms)^## Known issues$.*?(?=^## |\\z)");
+    private static final Pattern BUG_LINK = Pattern.compile("]\\(" + BUGS + "/([a-z0-9-]+)\\.md\\)");
     private static final Pattern KNOWN_BUG = Pattern.compile("@KnownBug\\(\\s*value = \"([^\"]+)\"");
     private static final List<String> WORST_FIRST = List.of("LOSS", "WRONG", "HOLE", "CRASH", "HANG", "PROMISE");
     private static final Pattern BUG_CLASS = Pattern.compile("Class:\\*\\* (" + String.join("|", WORST_FIRST) + ")");
@@ -85,28 +87,29 @@ final class ReferencesTest {
                 .toList();
 
         assertThat(shown).as("the tests that are expected to fail").hasSameElementsAs(gravityOfOpen.keySet());
-        List<String> grave = new Document(Path.of("README.md")).find(BUG_LINK);
-        List<String> lesser = new Document(Path.of("docs/known-issues.md")).find(BUG_LINK);
-        assertThat(Stream.concat(grave.stream(), lesser.stream()))
+        assertThat(README.find(BUG_LINK))
                 .as("the known issues")
                 .containsExactlyInAnyOrderElementsOf(gravityOfOpen.keySet())
                 .map(gravityOfOpen::get)
                 .isSorted();
-        assertThat(lesser)
-                .as("those that the README leaves out")
-                .allMatch(bug -> gravityOfOpen.get(bug) > WORST_FIRST.indexOf("HOLE"));
     }
 
-    /** History belongs in the changelog and the journal. */
+    /** History belongs in the changelog and the journal. The known issues do not count, so that none is left out for want of room. */
     @Test
     void theManualIsShortAndNamesNoCommit() throws IOException {
-        List<Document> manual = new ArrayList<>(Document.in("docs"));
-        manual.add(new Document(Path.of("README.md")));
+        List<Document> pages = Document.in("docs");
+        long inReadme = words(KNOWN_ISSUES.matcher(README.text()).replaceFirst(""));
+        long inPages = pages.stream().mapToLong(page -> words(page.text())).sum();
 
-        assertThat(manual).filteredOn(page -> !page.find(COMMIT).isEmpty()).isEmpty();
-        assertThat(manual.stream().mapToInt(page -> page.find(WORD).size()).sum())
-                .isLessThan(45_000);
-        assertThat(new Document(Path.of("README.md")).find(WORD)).hasSizeLessThanOrEqualTo(1_100);
+        assertThat(Stream.concat(pages.stream(), Stream.of(README)))
+                .filteredOn(page -> !page.find(COMMIT).isEmpty())
+                .isEmpty();
+        assertThat(inPages + inReadme).isLessThan(45_000);
+        assertThat(inReadme).isLessThanOrEqualTo(1_100);
+    }
+
+    private static long words(String text) {
+        return WORD.matcher(text).results().count();
     }
 
     /** The journal is left out, since it also tells of code that is gone. */
