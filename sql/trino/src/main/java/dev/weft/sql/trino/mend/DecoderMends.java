@@ -4,6 +4,7 @@ import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.parquet.ParquetEncoding;
+import io.trino.parquet.ParquetReaderUtils;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.parquet.reader.SimpleSliceInputStream;
 import io.trino.parquet.reader.decoders.ValueDecoder;
@@ -13,7 +14,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.math.BigInteger;
 
-/** Mends the decoders of Parquet's values, for layouts that only other programs write. */
+/** Mends the decoders of Parquet's values, for layouts that Trino's own writer does not make. */
 public final class DecoderMends {
     private DecoderMends() {}
 
@@ -77,6 +78,68 @@ public final class DecoderMends {
             Object own = Array.newInstance(values.getClass().getComponentType(), count);
             original.invoke(decoder, own, 0, count);
             System.arraycopy(own, 0, values, first, count);
+        }
+    }
+
+    /** Parquet's deltas have 32 bits, and Trino decodes them in the 16 or 8 of the column's type. */
+    @Fault(
+            is = "A `smallint` or `tinyint` in `DELTA_BINARY_PACKED` cannot be read after a jump of half its range",
+            cure = "It is decoded as an `integer`, and then narrowed with a check",
+            test = "`StoredTypesTest`")
+    @Mend("parquet/reader/decoders/ValueDecoders.getInt32ToShortDecoder")
+    public static Object shorts(MethodHandle original, ValueDecoders decoders, ParquetEncoding encoding)
+            throws Throwable {
+        return encoding == ParquetEncoding.DELTA_BINARY_PACKED
+                ? new Narrowed<short[]>(decoders.getInt32Decoder(encoding), (ints, shorts, first, count) -> {
+                    for (int index = 0; index < count; index++) {
+                        shorts[first + index] = ParquetReaderUtils.toShortExact(ints[index]);
+                    }
+                })
+                : original.invoke(decoders, encoding);
+    }
+
+    @Fault.SameAs("DecoderMends.shorts")
+    @Mend("parquet/reader/decoders/ValueDecoders.getInt32ToByteDecoder")
+    public static Object bytes(MethodHandle original, ValueDecoders decoders, ParquetEncoding encoding)
+            throws Throwable {
+        return encoding == ParquetEncoding.DELTA_BINARY_PACKED
+                ? new Narrowed<byte[]>(decoders.getInt32Decoder(encoding), (ints, bytes, first, count) -> {
+                    for (int index = 0; index < count; index++) {
+                        bytes[first + index] = ParquetReaderUtils.toByteExact(ints[index]);
+                    }
+                })
+                : original.invoke(decoders, encoding);
+    }
+
+    private interface Narrowing<T> {
+        void copy(int[] ints, T values, int first, int count);
+    }
+
+    private static final class Narrowed<T> implements ValueDecoder<T> {
+        private final ValueDecoder<int[]> wide;
+        private final Narrowing<T> narrowing;
+        private int[] ints = new int[0];
+
+        Narrowed(ValueDecoder<int[]> wide, Narrowing<T> narrowing) {
+            this.wide = wide;
+            this.narrowing = narrowing;
+        }
+
+        @Override
+        public void init(SimpleSliceInputStream page) {
+            wide.init(page);
+        }
+
+        @Override
+        public void read(T values, int first, int count) {
+            ints = ints.length < count ? new int[count] : ints;
+            wide.read(ints, 0, count);
+            narrowing.copy(ints, values, first, count);
+        }
+
+        @Override
+        public void skip(int count) {
+            wide.skip(count);
         }
     }
 }
