@@ -153,6 +153,24 @@ public record Encoding(
                 weightExponent);
     }
 
+    /** This encoding with the order and the counts that rest on all rows, whatever their ids. */
+    public Encoding drawnByContent() {
+        return new Encoding(
+                features,
+                target,
+                id.map(own -> new Id(own.column, own.type)),
+                rows,
+                skippedRows,
+                storedRows,
+                holdout,
+                exampleBytes,
+                reports,
+                sampleWeight,
+                exactHashes,
+                crosses,
+                weightExponent);
+    }
+
     public Encoding withReports(List<ColumnReport> others) {
         return new Encoding(
                 features,

@@ -9,13 +9,6 @@ public sealed class FeedException extends RuntimeException {
         }
     }
 
-    public static final class SharedIds extends FeedException {
-        public SharedIds() {
-            super(
-                    "Many rows of the model's source now share a few ids, so its rows can no longer be drawn by their ids; mend the ids, or REFIT the model");
-        }
-    }
-
     public FeedException(String message) {
         super(message);
     }

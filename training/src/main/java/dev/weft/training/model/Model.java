@@ -39,6 +39,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * @param extra what the program reads beside its plain features
      * @param scanCoreSeconds what reading the source cost when the model was created, or 0 if that is not known. Only forecasts use it
      * @param firstSkippedShare the share of NULL labels when the model was created, if that is not the share among the fitted rows
+     * @param sampledRows from which that share was estimated, or 0 if all rows were counted
      */
     public record Inputs(
             FileRef encoding,
@@ -49,39 +50,64 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
             ExtraInputs extra,
             double scanCoreSeconds,
 
-            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Double> firstSkippedShare) {
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Double> firstSkippedShare,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long sampledRows) {
         public Inputs {
             extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
         }
 
         public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
-            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0, Optional.empty());
+            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0, Optional.empty(), 0);
         }
 
         /** These inputs with another encoding of the same widths. */
         public Inputs encodedIn(FileRef file) {
             return new Inputs(
-                    file, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, firstSkippedShare);
+                    file,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    extra,
+                    scanCoreSeconds,
+                    firstSkippedShare,
+                    sampledRows);
         }
 
         /** These inputs in place of earlier ones. The rows of a refit may be those of a bad night, so they set no standard. */
         public Inputs refittedFrom(Inputs earlier) {
-            return usuallySkipping(earlier.usualSkippedShare());
+            return usuallySkipping(earlier.usualSkippedShare(), earlier.sampledRows);
         }
 
         /** These inputs of a new model, whose jobs will also count the rows that a condition kept from the fit. */
         public Inputs beside(RowCounts leftOut) {
             return usuallySkipping(
-                    (double) (skippedRows + leftOut.unlabelled()) / (rows + skippedRows + leftOut.rows()));
+                    (double) (skippedRows + leftOut.unlabelled()) / (rows + skippedRows + leftOut.rows()), sampledRows);
         }
 
-        private Inputs usuallySkipping(double share) {
+        private Inputs usuallySkipping(double share, long ofSample) {
             return new Inputs(
-                    encoding, featureWidth, labelWidth, rows, skippedRows, extra, scanCoreSeconds, Optional.of(share));
+                    encoding,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    extra,
+                    scanCoreSeconds,
+                    Optional.of(share),
+                    ofSample);
         }
 
         public double usualSkippedShare() {
             return firstSkippedShare.orElse((double) skippedRows / Math.max(1, rows + skippedRows));
+        }
+
+        /** The most that the usual share may really have been: six standard errors more, and ten rows that a sample may lack. */
+        public double usualSkippedShareMax() {
+            double share = usualSkippedShare();
+            return sampledRows == 0
+                    ? share
+                    : share + 6 * Math.sqrt(share * (1 - share) / sampledRows) + 10.0 / sampledRows;
         }
 
         public static Inputs write(
@@ -96,7 +122,12 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                     encoding.skippedRows(),
                     InputGroups.of(encoding, options.inputs()),
                     scanCoreSeconds,
-                    Optional.empty());
+                    Optional.empty(),
+                    encoding.id()
+                            .flatMap(Encoding.Id::sample)
+                            .filter(sample -> sample.oneIn() > 1)
+                            .map(sample -> (encoding.rows() + encoding.skippedRows()) / sample.oneIn())
+                            .orElse(0L));
         }
     }
 

@@ -34,6 +34,20 @@ public record FeedSpec(
                 Optional.empty());
     }
 
+    /** See {@link Encoding#drawnByContent}. */
+    public FeedSpec drawnByContent() {
+        return new FeedSpec(
+                source,
+                encoding.drawnByContent(),
+                seed,
+                batchSize,
+                marked,
+                heldOut,
+                inPortions,
+                thinning,
+                skippedShareMax);
+    }
+
     /** The same order for models that start from nothing, in batches of one row. */
     public FeedSpec rowByRow() {
         return new FeedSpec(

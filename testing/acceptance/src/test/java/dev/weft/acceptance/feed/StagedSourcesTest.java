@@ -2,6 +2,7 @@ package dev.weft.acceptance.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
@@ -24,6 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class StagedSourcesTest {
     private static final String SMALL_SAMPLES = "-Dweft.sample-rows=512";
     private static final int SOURCES = 7;
+    private static final int WHOLE_BATCH = 6400;
+    private static final String LARGE_BATCHES = ", class_chances = 'equal', batch_size = " + WHOLE_BATCH;
     private static final int WEIGHTED_SOURCES = 3;
 
     private static final String OF_SHIPMENT = " JOIN (SELECT id, max(t) AS t FROM readings GROUP BY id) r USING (id)";
@@ -214,15 +217,109 @@ final class StagedSourcesTest {
 
     @Test
     void idsThatManyRowsShareAreNotDrawnBy() {
-        String model = ", id = 'id') AS SELECT id, x, t, late FROM parcels LEFT" + OF_SHIPMENT;
+        String model = LARGE_BATCHES + ", id = 'id') AS SELECT id, x, t, late FROM parcels LEFT" + OF_SHIPMENT;
         try (Sql sql = staged.connect()) {
             sql.execute("CREATE TABLE parcels AS SELECT * FROM shipments");
             assertThat(create(sql, model).toString()).contains("estimated from a sample");
             sql.execute("UPDATE parcels SET id = '' WHERE day < 20");
-            assertThatThrownBy(() -> sql.execute("TRAIN MODEL m TO VERSION 1")).hasMessageContaining("share a few ids");
+            assertFeedsWholePass(sql, "parcels", "''");
             assertThat(sql.rows("ALTER MODEL m REFIT").toString()).doesNotContain("estimated from a sample");
+        }
+    }
+
+    /** One customer gets a twentieth of the orders, before one model is created and after another. */
+    @Test
+    void anIdThatAJoinMultipliesIsFedWhole() {
+        String source = "(SELECT customer AS id, size, x, late FROM customers JOIN orders USING (customer))";
+        String model =
+                LARGE_BATCHES + ", id = 'id', holdout = 'x > 0.99', holdout_rows = 50) AS SELECT * FROM " + source;
+        String trainedOn = "(SELECT * FROM %s WHERE x <= 0.99)".formatted(source);
+        for (LocalCluster cluster : List.of(staged, whole)) {
+            try (Sql sql = cluster.connect()) {
+                sql.execute("CREATE TABLE orders AS SELECT customer, x, late FROM shipments");
+                assertThat(create(sql, model).toString()).contains("estimated from a sample");
+                sql.execute("INSERT INTO orders SELECT 107, cos(n), true FROM TABLE(sequence(1, 600)) t(n)");
+                assertFeedsWholePass(sql, trainedOn, "107");
+                assertThat(create(sql, model).toString()).doesNotContain("estimated from a sample");
+            }
+        }
+    }
+
+    @Test
+    void aBusyIdThatHasLostItsLabelsIsCounted() {
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE returns AS SELECT customer, x, late FROM shipments");
+            create(
+                    sql,
+                    ", id = 'customer', max_skipped_share = 0.02) AS SELECT customer, size, x, late FROM customers JOIN returns USING (customer)");
+            sql.execute("INSERT INTO returns SELECT 107, cos(n), NULL FROM TABLE(sequence(1, 600)) t(n)");
+            sql.execute("TRAIN MODEL m TO VERSION 1");
+            assertThat(objection(sql)).contains("for a NULL label");
+        }
+    }
+
+    @Test
+    void equalRowsWithoutAnIdAreFedWhole() {
+        String source = "(SELECT id, x, t, late FROM visits LEFT%s)".formatted(OF_SHIPMENT);
+        String model = LARGE_BATCHES + ", id = 'id') AS SELECT * FROM " + source;
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE visits AS SELECT id, x, late FROM shipments");
+            assertThat(create(sql, model).toString()).contains("estimated from a sample");
+            sql.execute("INSERT INTO visits SELECT NULL, 0, false FROM TABLE(sequence(1, 600))");
+            assertFeedsWholePass(sql, source, "NULL");
+            assertThat(create(sql, model).toString()).doesNotContain("estimated from a sample");
+        }
+    }
+
+    /** Every depot has a history, so nothing is divided by zero unless that is thinned and the depots are not. */
+    @Test
+    void theOptionalSideOfAnOuterJoinIsNotThinnedAlone() {
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE depots AS SELECT n AS depot FROM TABLE(sequence(0, 299)) t(n)");
+            sql.execute(
+                    "CREATE TABLE history AS SELECT n % 300 AS depot, sin(n) AS wait FROM TABLE(sequence(1, 30000)) t(n)");
+            create(sql, """
+        , id = 'id') AS SELECT id, x, v, rate, late FROM shipments s LEFT JOIN (
+          SELECT d.depot, 1.0 * count_if(wait > 0) / count(wait) AS rate FROM depots d LEFT JOIN history h ON h.depot = d.depot GROUP BY 1) r
+        ON r.depot = s.day""");
             sql.execute("TRAIN MODEL m TO VERSION 1");
         }
+    }
+
+    @Test
+    void aStrictLimitAllowsForTheErrorOfTheFitsSample() {
+        try (Sql sql = staged.connect()) {
+            // The sample has too few NULL labels by one of the two conditions.
+            for (String unknown : List.of("x > 0", "x <= 0")) {
+                create(
+                        sql,
+                        ", id = 'id', max_skipped_share = 0) AS SELECT id, x, t, IF(%s, NULL, late) AS late FROM shipments"
+                                        .formatted(unknown)
+                                + OF_SHIPMENT);
+                sql.execute("TRAIN MODEL m TO VERSION 1");
+                assertThat(objection(sql)).doesNotContain("NULL label");
+            }
+        }
+    }
+
+    private static String objection(Sql sql) {
+        return (String)
+                sql.value("SELECT coalesce(not_published_because, '') FROM system.jobs ORDER BY job_id DESC LIMIT 1");
+    }
+
+    /** Trains for a whole pass, in which an id must have its share of the rows. */
+    private static void assertFeedsWholePass(Sql sql, String source, String id) {
+        long rows = sql.longValue("SELECT count(*) FROM " + source);
+        long batches = Math.ceilDiv(rows, WHOLE_BATCH);
+        sql.execute("TRAIN MODEL m TO VERSION " + batches);
+        String ofId = "count_if(id IS NOT DISTINCT FROM %s)".formatted(id);
+        long fed = 0;
+        for (long batch = 1; batch <= batches; batch++) {
+            fed += sql.longValue(
+                    "SELECT %s FROM TABLE(training_batch(model => 'm', iteration => %d))".formatted(ofId, batch));
+        }
+        long all = sql.longValue("SELECT %s FROM %s".formatted(ofId, source));
+        assertThat((double) fed).isCloseTo((double) all * batches * WHOLE_BATCH / rows, withinPercentage(10));
     }
 
     @Test
@@ -309,7 +406,8 @@ final class StagedSourcesTest {
 
     private static List<List<Object>> create(Sql sql, String model) {
         sql.execute("DROP MODEL IF EXISTS m");
-        return sql.rows("CREATE MODEL m WITH (label = 'late', hidden = ARRAY[4], batch_size = 64" + model);
+        return sql.rows("CREATE MODEL m WITH (label = 'late', hidden = ARRAY[4]"
+                + (model.contains("batch_size") ? "" : ", batch_size = 64") + model);
     }
 
     private static List<List<Object>> resultIn(Sql sql, int version) {

@@ -42,9 +42,14 @@ public final class DrawById {
     /** A pilot that has shrunk more, in rows or in their weights, would miss the size of its source by several percent. */
     private static final int SHRINKING_MAX = 64;
 
-    /** The sides of which all rows are counted, since their pilots have shrunk too far. */
-    public record Census(boolean trained, boolean heldOut) {
-        public static final Census NONE = new Census(false, false);
+    /**
+     * The sides of which all rows are counted, since their pilots have shrunk too far.
+     *
+     * @param ids whether all rows are read even so, to see if their ids are even
+     */
+    public record Census(boolean trained, boolean heldOut, boolean ids) {
+        public static final Census NONE = new Census(false, false, false);
+        static final Census OF_IDS = new Census(false, false, true);
     }
 
     private final Encoding encoding;
@@ -83,8 +88,7 @@ public final class DrawById {
      * One that only scores uses no counts.
      */
     Census censusFor(SourceScan.Draw draw, DrawCounts found) {
-        if (!draw.census().equals(Census.NONE)
-                || !draw.heldOut().stream().allMatch(SourceScan.Hold.class::isInstance)) {
+        if (draw.census().trained() || draw.census().heldOut() || draw.onlyScores()) {
             return draw.census();
         }
         boolean byShare = encoding.holdout().isPresent();
@@ -96,7 +100,8 @@ public final class DrawById {
                 < heldOutGuess().stream().mapToLong(Long::longValue).sum() / SHRINKING_MAX;
         return new Census(
                 (fewRows || lightRows) && (byShare || draw.split() != SourceScan.Split.ALL),
-                fewHeldOut && (byShare || draw.split() != SourceScan.Split.NONE));
+                fewHeldOut && (byShare || draw.split() != SourceScan.Split.NONE),
+                draw.census().ids());
     }
 
     /** For how many rows one counts. */
@@ -133,7 +138,7 @@ public final class DrawById {
         SourceScan.Examples examples = draw.examples();
         if (!draw.census().equals(Census.NONE)
                 || examples.keyCounters().stream().anyMatch(size -> size > 0)
-                || !draw.heldOut().stream().allMatch(SourceScan.Hold.class::isInstance)) {
+                || draw.onlyScores()) {
             return Optional.empty();
         }
         List<Band> bands = new ArrayList<>(byClass(Side.BOTH, label -> pilots[label], _ -> weightOfAPlace));

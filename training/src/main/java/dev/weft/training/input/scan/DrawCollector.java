@@ -84,10 +84,15 @@ final class DrawCollector implements KeptCollector {
         @Override
         public void add(RowPage read) {
             DrawnPage page = reader.read(read);
+            UnaryOperator<int[]> counted = all -> all;
+            if (pilots.isPresent()) {
+                long[] ids = reader.idsOf(page.rows());
+                for (int row = 0; row < ids.length; row++) {
+                    own.ids().get(reader.isMarked(read, row) ? 1 : 0).add(ids[row]);
+                }
+                counted = draw.counted().map(range -> range.among(ids)).orElse(counted);
+            }
             if (draw.counted().isPresent()) {
-                UnaryOperator<int[]> counted = pilots.map(
-                                _ -> draw.counted().get().among(reader.idsOf(page.rows())))
-                        .orElse(all -> all);
                 counter.add(page.rows(), counted.apply(reader.examples.rowsWithWeight(page.rows())));
                 meter.add(page.rows(), counted.apply(page.usable()));
             }
@@ -207,7 +212,8 @@ final class DrawCollector implements KeptCollector {
                     new DrawResult.Candidates(candidates, weights, heaviest, overflowed),
                     own.labels(),
                     own.keys(),
-                    new Findings(counter.counts(), meter.finish())));
+                    new Findings(counter.counts(), meter.finish()),
+                    own.ids()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.training.input.scan;
 
+import com.google.common.collect.Streams;
 import dev.weft.training.encoding.ConstantLoss;
 import dev.weft.training.encoding.exact.ExactSum;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
  *
  * @param counts which take every row for a first copy
  * @param byCopy by class, the rows whose copies have sides of their own, and {@code heldOut} those that are held out for certain
+ * @param ids of all rows on each side of a condition, with or without a label. There are none unless rows are drawn by their ids
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
 public record DrawResult(
@@ -21,7 +23,8 @@ public record DrawResult(
         Candidates candidates,
         ConstantLoss.Labels labels,
         KeyCounts keys,
-        Findings findings) {
+        Findings findings,
+        List<IdSpread> ids) {
     /** @param overflowed whether a node has stopped spooling, since it saw more examples than the draw allows */
     public record Candidates(long rows, ExactSum weights, float heaviest, boolean overflowed) {
         public double meanWeight() {
@@ -38,7 +41,8 @@ public record DrawResult(
                 new Candidates(0, new ExactSum(), 0, false),
                 ConstantLoss.Labels.noneOf(draw.encoding()),
                 KeyCounts.empty(keyCounters),
-                Findings.NONE);
+                Findings.NONE,
+                draw.encoding().isDrawnById() ? List.of(IdSpread.empty(), IdSpread.empty()) : List.of());
     }
 
     /** This one must not be used afterwards. The other may have counted no keys. */
@@ -49,11 +53,12 @@ public record DrawResult(
         candidates.weights.add(other.candidates.weights);
         labels.add(other.labels);
         keys.add(other.keys);
+        Streams.forEachPair(ids.stream(), other.ids.stream(), IdSpread::add);
         var all = new Candidates(
                 candidates.rows + other.candidates.rows,
                 candidates.weights,
                 Math.max(candidates.heaviest, other.candidates.heaviest),
                 candidates.overflowed || other.candidates.overflowed);
-        return new DrawResult(counts, byCopy, heldOut, all, labels, keys, findings.plus(other.findings));
+        return new DrawResult(counts, byCopy, heldOut, all, labels, keys, findings.plus(other.findings), ids);
     }
 }

@@ -76,12 +76,13 @@ record DrawnPage(RowPage rows, int[] usable, double[] labels, long[] contents, l
             if (share.isPresent()) {
                 return share.get().sideOf(page, row);
             }
-            boolean heldOut = switch (split) {
-                case NONE -> false;
-                case ALL -> true;
-                case BY_COLUMN -> page.columns().getLast().number(row) == 1;
-            };
-            return heldOut ? Lot.Side.HELD_OUT : Lot.Side.TRAINED;
+            return split == SourceScan.Split.ALL || isMarked(page, row) ? Lot.Side.HELD_OUT : Lot.Side.TRAINED;
+        }
+
+        /** @param page as it was read */
+        boolean isMarked(RowPage page, int row) {
+            return split == SourceScan.Split.BY_COLUMN
+                    && page.columns().getLast().number(row) == 1;
         }
     }
 

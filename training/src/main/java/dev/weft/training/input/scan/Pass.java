@@ -50,8 +50,25 @@ public final class Pass implements AutoCloseable {
         tally = Tally.none(draw);
     }
 
-    /** Makes the first scan, and makes it again over all rows if the source has shrunk too far for its pilots. */
+    /**
+     * Makes the first scan, and makes it again over all rows if a part of them cannot tell that the ids are even, or if the source has shrunk too far
+     * for its pilots.
+     *
+     * @throws IdSpread.Uneven if the rows cannot be drawn by their ids
+     */
     public static Pass over(ScanRunner scans, FrozenQuery source, SourceScan.Draw draw) {
+        try {
+            return counted(scans, source, draw);
+        } catch (IdSpread.Uneven e) {
+            if (draw.wantedRows().isEmpty()) {
+                throw e;
+            }
+            LOG.info("Sampling again, from all rows: many may share a few ids, which a REFIT would allow for");
+            return counted(scans, source, draw.with(DrawById.Census.OF_IDS));
+        }
+    }
+
+    private static Pass counted(ScanRunner scans, FrozenQuery source, SourceScan.Draw draw) {
         Pass pass = scanned(scans, source, draw);
         DrawById.Census census = DrawById.of(draw.encoding())
                 .map(pilots -> pilots.censusFor(draw, pass.result.counts()))
@@ -71,6 +88,13 @@ public final class Pass implements AutoCloseable {
             if (draw.encoding().isDrawnById()) {
                 pass.result.counts().placeByQuota(draw.examples());
             }
+            for (IdSpread side : pass.result.ids()) {
+                if (draw.wantedRows().isPresent()) {
+                    side.requireClearlyEven(draw.encoding().rows());
+                } else if (!draw.onlyScores()) {
+                    side.requireEven(draw.encoding().rows());
+                }
+            }
             return pass;
         } catch (RuntimeException e) {
             pass.close();
@@ -80,6 +104,23 @@ public final class Pass implements AutoCloseable {
 
     /** Makes a whole pass that spools nothing, over a model's held-out or training source. */
     public static DrawCounts withoutExamples(
+            ScanRunner scans,
+            FrozenQuery source,
+            Encoding encoding,
+            Optional<SourceScan.OfHeldOut> heldOut,
+            HeldOutTaker taker) {
+        Optional<SourceScan.Hold> hold =
+                heldOut.filter(SourceScan.Hold.class::isInstance).map(SourceScan.Hold.class::cast);
+        Encoding exact = encoding.drawnByContent();
+        try {
+            return whole(
+                    scans, source, hold.stream().allMatch(SourceScan.Hold::byId) ? encoding : exact, heldOut, taker);
+        } catch (IdSpread.Uneven _) {
+            return whole(scans, source, exact, hold.map(byId -> SourceScan.Hold.of(exact, byId.rows())), taker);
+        }
+    }
+
+    private static DrawCounts whole(
             ScanRunner scans,
             FrozenQuery source,
             Encoding encoding,

@@ -149,6 +149,11 @@ public record SourceScan(String id, String gateway, Task task) {
         /** A draw counts as few rows up to one in this many. With a larger share, nearly every page has one of them. */
         private static final int FEW_IS_ONE_IN = 8;
 
+        /** Whether it scores all held-out rows, and takes no sample. */
+        boolean onlyScores() {
+            return !heldOut.stream().allMatch(Hold.class::isInstance);
+        }
+
         Draw with(OfHeldOut other) {
             return new Draw(encoding, split, examples, Optional.of(other), hashBuckets, counted, census);
         }
@@ -181,8 +186,7 @@ public record SourceScan(String id, String gateway, Task task) {
 
         @Override
         public boolean encodesFewRows() {
-            return (examples.payload == Payload.ID || examples.share * FEW_IS_ONE_IN <= 1)
-                    && heldOut.stream().allMatch(Hold.class::isInstance);
+            return (examples.payload == Payload.ID || examples.share * FEW_IS_ONE_IN <= 1) && !onlyScores();
         }
 
         @Override

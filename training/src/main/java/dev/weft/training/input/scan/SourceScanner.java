@@ -201,6 +201,11 @@ public final class SourceScanner {
             }
 
             @Override
+            public void countIds(long[] ids) {
+                lane.countIds(ids);
+            }
+
+            @Override
             public void finish() {
                 lane.finish();
             }

@@ -40,6 +40,7 @@ record StageRunner(
     /** @param kept the pieces of each stage, if a job keeps them */
     SourceStages run(SourceStages plan, IntFunction<Optional<KeptPieces>> kept) {
         List<List<FileRef>> files = new ArrayList<>();
+        long largest = 0;
         for (Stage stage : plan.stages()) {
             long start = node.clock().nanos();
             Supplier<SourceScan.Stage> staging = Suppliers.memoize(() -> new SourceScan.Stage(
@@ -62,10 +63,13 @@ record StageRunner(
                                     .map(pieces -> completed(pieces, stage, maker))
                                     .orElseGet(() ->
                                             maker.make(0, stage.shares(), lease).files()));
-            if (stage.choice().isPresent()) {
-                var spread = new IdSpread();
-                new Slot(store, files.getLast(), slotOfSpread(plan, stage)).forEachChunk(spread::add);
-                spread.requireEven();
+            var spread = IdSpread.empty();
+            new Slot(store, files.getLast(), slotOfSpread(plan, stage)).forEachChunk(spread::add);
+            largest = Math.max(largest, spread.rows());
+            if (task instanceof SourceScan.Draw draw) {
+                spread.requireClearlyEven(draw.encoding().rows());
+            } else if (task instanceof SourceScan.Survey) {
+                spread.requireClearlyEven(largest);
             }
             LOG.info(
                     "Set %d bytes of %s aside for a source's joins, in %d ms",

@@ -9,6 +9,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.ProfileSize;
 import dev.weft.training.encoding.fit.SplitProfile;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +23,12 @@ final class SurveyCollector implements ScanCollector {
     /** All nodes' reports may reach the gateway at once. */
     private static final long REPORTED_BYTES_MAX = 1 << 20;
 
-    record Report(ProfileSize size, Optional<SplitProfile> profile, int pieces) {}
+    record Report(ProfileSize size, Optional<SplitProfile> profile, int pieces, IdSpread ids) {}
 
     private final ColumnRoles roles;
     private final Optional<Holdout> holdout;
     private final SplitProfile total;
+    private final IdSpread ids = IdSpread.empty();
     private final SurveyMemory.Claim claim;
     private final SurveyMemory ofLanes;
     private final Set<SurveyMemory.Claim> claimsOfLanes = ConcurrentHashMap.newKeySet();
@@ -73,6 +75,13 @@ final class SurveyCollector implements ScanCollector {
         }
 
         @Override
+        public void countIds(long[] more) {
+            synchronized (SurveyCollector.this) {
+                Arrays.stream(more).forEach(ids::add);
+            }
+        }
+
+        @Override
         public void finish() {
             if (part != null) {
                 merge(part);
@@ -113,11 +122,11 @@ final class SurveyCollector implements ScanCollector {
         }
         ProfileSize size = total.size();
         if (size.bytes() <= REPORTED_BYTES_MAX) {
-            return Json.toBytes(new Report(size, Optional.of(total), 0));
+            return Json.toBytes(new Report(size, Optional.of(total), 0, ids));
         }
         takenApart = true;
         total.takeApart().forEach(piece -> pieces.put(pieces.size(), piece));
-        return Json.toBytes(new Report(size, Optional.empty(), pieces.size()));
+        return Json.toBytes(new Report(size, Optional.empty(), pieces.size(), ids));
     }
 
     /** Each piece is given once, so that a gateway which is also this node does not hold it twice. */

@@ -10,9 +10,9 @@ import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.fit.ColumnRoles;
 import dev.weft.training.encoding.fit.EncodingFitter;
 import dev.weft.training.encoding.fit.SplitProfile;
-import dev.weft.training.input.FeedException;
 import dev.weft.training.input.Feeds.Fitted;
 import dev.weft.training.input.order.IdRange;
+import dev.weft.training.input.scan.IdSpread;
 import dev.weft.training.input.scan.ScanResult;
 import dev.weft.training.input.scan.ScanRunner;
 import dev.weft.training.input.scan.SourceEngine;
@@ -82,7 +82,7 @@ final class SourceFitter {
             if (sampled.isPresent()) {
                 return sampled.get();
             }
-        } catch (FeedException.SharedIds _) {
+        } catch (IdSpread.Uneven _) {
             // No sample of these ids is like the whole.
         }
         return fittedToAllRows(false);
@@ -125,6 +125,7 @@ final class SourceFitter {
             }
             rows = profile.rows();
             if (rows >= IdRange.SAMPLE_ROWS / SAMPLE_SHORTFALL_MAX) {
+                sample.ids().requireClearlyEven(rows * ids.oneIn());
                 double seconds = secondsOfLastScan();
                 return Optional.of(
                         lookBeyond(profile, ids)

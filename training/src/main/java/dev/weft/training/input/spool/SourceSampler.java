@@ -11,6 +11,7 @@ import dev.weft.training.input.scan.Bucketing;
 import dev.weft.training.input.scan.DrawById;
 import dev.weft.training.input.scan.DrawCounts;
 import dev.weft.training.input.scan.DrawResult;
+import dev.weft.training.input.scan.IdSpread;
 import dev.weft.training.input.scan.KeyCounts;
 import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.Pass;
@@ -53,12 +54,21 @@ final class SourceSampler {
             long iterations,
             long gatheredBytesMax,
             Optional<LowestRows.Taker> heldOut,
-            Lease lease) {}
+            Lease lease) {
+        Request withoutHeldOut() {
+            return new Request(batchSize, first, iterations, gatheredBytesMax, Optional.empty(), lease);
+        }
+    }
 
     private final Store store;
     private final SourceSizes sizes;
-    private final FeedSpec spec;
     private final SourceScan.Payload payload;
+
+    /** It ceases to be drawn by id once the source's ids have proved uneven. */
+    private FeedSpec spec;
+
+    private boolean fellBack;
+
     private SourceFigures figures;
     private boolean counted;
     private boolean rowsAllDiffer;
@@ -103,6 +113,11 @@ final class SourceSampler {
 
     /** Takes over what an earlier driver knew when it made a spool. */
     void learn(SpoolIndex index, Knowledge known) {
+        if (!index.shuffleOf(0).byId()) {
+            fallBack();
+        } else if (fellBack) {
+            return;
+        }
         keys = keys.or(() -> index.keys()
                 .map(stored -> KeyCounts.from(stored.sizes(), ByteBuffer.wrap(store.readAll(stored.file())))));
         learn(known.figures());
@@ -118,19 +133,39 @@ final class SourceSampler {
      */
     SpoolIndex sample(ScanRunner scans, Request request) {
         while (true) {
-            Optional<SpoolIndex> index = attempt(
-                    scans,
-                    begun(scans)
-                            .orElseGet(() -> plan(
-                                    request.batchSize,
-                                    request.first,
-                                    request.iterations,
-                                    request.heldOut.map(LowestRows.Taker::hold))),
-                    request);
-            if (index.isPresent()) {
-                return index.get();
+            Optional<SourceScan.Draw> begun = begun(scans);
+            if (begun.filter(draw -> !draw.encoding().isDrawnById()).isPresent()) {
+                fallBack();
+            }
+            // The held-out rows' own ids decide how those are drawn, in a pass of their own.
+            Request own = fellBack ? request.withoutHeldOut() : request;
+            try {
+                Optional<SpoolIndex> index = attempt(
+                        scans,
+                        begun.orElseGet(() -> plan(
+                                own.batchSize, own.first, own.iterations, own.heldOut.map(LowestRows.Taker::hold))),
+                        own);
+                if (index.isPresent()) {
+                    return index.get();
+                }
+            } catch (IdSpread.Uneven _) {
+                LOG.info(
+                        "Sampling again, in the exact order: many rows share a few ids, which a REFIT would allow for");
+                fallBack();
             }
             scans.forget();
+        }
+    }
+
+    /** Takes the order that rests on all rows, and forgets what samples of the ids have said. */
+    private void fallBack() {
+        if (spec.encoding().isDrawnById()) {
+            spec = spec.drawnByContent();
+            fellBack = true;
+            counted = false;
+            rowsAllDiffer = false;
+            keys = Optional.empty();
+            counts = Optional.empty();
         }
     }
 
@@ -139,6 +174,7 @@ final class SourceSampler {
         return scans.begun().stream()
                 .flatMap(task -> task instanceof SourceScan.Draw draw ? Stream.of(draw) : Stream.empty())
                 .filter(draw -> draw.counted().isPresent() || counts.isPresent())
+                .filter(draw -> !(fellBack && draw.encoding().isDrawnById()))
                 .findFirst();
     }
 

@@ -6,12 +6,12 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
-import dev.weft.training.input.FeedException;
 import dev.weft.training.input.order.IdRange;
 import dev.weft.training.input.order.Mix;
 import dev.weft.training.input.order.Shuffle;
 import dev.weft.training.input.order.Window;
 import dev.weft.training.input.scan.ExampleFormat;
+import dev.weft.training.input.scan.IdSpread;
 import dev.weft.training.input.scan.SourceScan;
 import dev.weft.training.input.scan.SpoolPiece;
 import java.util.Arrays;
@@ -64,7 +64,7 @@ record SpoolIndex(
                 if ((has == 0 && quota > 0)
                         || has < quota / 2.0 - byChance
                         || has > 2 * quota + byChance + examples / 100.0 + IdRange.SAMPLE_ROWS) {
-                    throw new FeedException.SharedIds();
+                    throw new IdSpread.Uneven();
                 }
             }
             return new Part(window, firstSlot, starts, spooled);

@@ -51,7 +51,9 @@ final class Objections {
         double usual = Math.max(
                 model.inputs().usualSkippedShare(),
                 published.map(version -> version.standing().unlabelledShare()).orElse(0f));
-        if (unlabelled > (float) (usual + limit.orElse(RISE_OF_UNLABELLED_MAX))) {
+        // A published version's share was counted as tonight's is, but the model's may be from a smaller sample.
+        double allowed = published.isPresent() ? usual : model.inputs().usualSkippedShareMax();
+        if (unlabelled > (float) (allowed + limit.orElse(RISE_OF_UNLABELLED_MAX))) {
             return Optional.of(String.format(
                     Locale.ROOT,
                     "The job skipped %.1f%% of the rows for a NULL label, where %.1f%% is usual; mend the labels, or ALTER MODEL %s PUBLISH to make that the usual share",

@@ -95,7 +95,8 @@ final class RebalancingTest {
                                     new ExtraInputs.Keys(Optional.of("lane"), 50_000)),
                             List.of()),
                     0,
-                    Optional.empty()));
+                    Optional.empty(),
+                    0));
 
     private static final Job JOB = jobOn(0);
 

@@ -25,9 +25,10 @@ record PlanCut(SourceScan.Task task, Function<Outline, Step> step) implements St
                     outline.branches().get(stage.branch()).types(),
                     stage.choice().map(outline.choices()::get).map(choice -> columnsOf(choice, scan.task())),
                     stage.choice()
-                            .map(outline.choices()::get)
-                            .filter(choice -> !choice.merged())
-                            .isPresent(),
+                            .map(choice -> !outline.choices().get(choice).merged())
+                            .or(() -> stage.linkTo()
+                                    .map(link -> !outline.links().get(link).merged()))
+                            .orElse(false),
                     stage.partition().isPresent() ? plan.buckets() : 1,
                     plan.buckets(),
                     stage.linksFrom().size());

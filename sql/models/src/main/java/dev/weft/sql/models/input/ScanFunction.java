@@ -140,7 +140,9 @@ public final class ScanFunction extends TableFunction<ScanFunction.Handle> {
                 return page;
             }
             RowPage all = handle.input().rows(page, fetchers);
-            int[] kept = sample.get().rowsOf(all, sample.get().idsOf(all));
+            long[] ids = sample.get().idsOf(all);
+            lane.countIds(ids);
+            int[] kept = sample.get().rowsOf(all, ids);
             return page.getPositions(kept, 0, kept.length);
         }
 

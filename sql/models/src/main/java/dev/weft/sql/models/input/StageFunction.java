@@ -52,7 +52,7 @@ public final class StageFunction extends TableFunction<StageFunction.Handle> {
     /**
      * @param scan as JSON
      * @param types of the branch's own columns, which {@link dev.weft.sql.spi.query.Staging.Write} says what follows
-     * @param countsIds whether an id that many of its rows share would be as common in the source
+     * @param countsIds whether an id or a link's key that many of its rows share could make as many rows of one id in the source
      * @param buckets is 1 unless there is a key to partition by
      * @param firstNote the slot for the first link's keys
      */

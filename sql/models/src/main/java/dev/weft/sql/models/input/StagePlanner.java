@@ -135,15 +135,27 @@ record StagePlanner(Outline outline, double heldBytes, double heldBytesMax, int 
         for (int next = 0; next < reached.size(); next++) {
             for (int number = 0; number < outline.links().size(); number++) {
                 Link link = outline.links().get(number);
-                if (link.from() == reached.get(next)
-                        && !reached.contains(link.to())
-                        && bytesOf(List.of(link.to())) >= SMALL_SHARE * allBytes()) {
+                if (link.from() == reached.get(next) && !reached.contains(link.to()) && needsStage(link, reached)) {
                     reached.add(link.to());
                     linksTo.put(link.to(), number);
                 }
             }
         }
         return reached;
+    }
+
+    /** A small table has one too if it leads on to a large one, or has enough rows to make an id busy, since only a stage counts its keys. */
+    private boolean needsStage(Link link, List<Integer> reached) {
+        double rowsOfIds = outline.branches().get(reached.getFirst()).tableRows();
+        return isLarge(link.to())
+                || (!link.merged() && outline.branches().get(link.to()).tableRows() > Math.sqrt(rowsOfIds))
+                || outline.links().stream()
+                        .anyMatch(
+                                next -> next.from() == link.to() && !reached.contains(next.to()) && isLarge(next.to()));
+    }
+
+    private boolean isLarge(int branch) {
+        return bytesOf(List.of(branch)) >= SMALL_SHARE * allBytes();
     }
 
     /** The values that a scan reads of the tables. Each slice reads those that have no stage. */

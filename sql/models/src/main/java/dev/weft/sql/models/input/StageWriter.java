@@ -45,7 +45,7 @@ final class StageWriter implements TableFunctionDataProcessor {
     private final Function<Page, Slice> encoder;
     private final String nodeId;
     private final Optional<WantedRows.Chooser> chooser;
-    private final IdSpread spread = new IdSpread();
+    private final IdSpread spread = IdSpread.empty();
     private final PageBuilder[] buckets;
     private final ByteBuffer[] keys;
     private final int partitionChannel;
@@ -110,7 +110,14 @@ final class StageWriter implements TableFunctionDataProcessor {
         return wanted.rowsOf(rows, ids);
     }
 
-    private static int[] withPartners(Block hashes, KeyFilter filter) {
+    private int[] withPartners(Block hashes, KeyFilter filter) {
+        if (handle.countsIds()) {
+            for (int row = 0; row < hashes.getPositionCount(); row++) {
+                if (!hashes.isNull(row)) {
+                    spread.add(BIGINT.getLong(hashes, row));
+                }
+            }
+        }
         // Every row of the largest table comes by here, so the type's own slower accessor is not used.
         var values = (LongArrayBlock) hashes.getUnderlyingValueBlock();
         int[] rows = new int[hashes.getPositionCount()];
@@ -186,7 +193,7 @@ final class StageWriter implements TableFunctionDataProcessor {
         reported = true;
         IntStream.range(0, buckets.length).forEach(this::flush);
         IntStream.range(0, keys.length).forEach(this::flushKeys);
-        if (chooser.isPresent()) {
+        if (handle.countsIds()) {
             handOver(handle.firstNote() + keys.length, spread.toBytes());
         }
         return produced(ResultRows.toPage(ScanFunction.RESULT_TYPES, List.of(List.of(nodeId, chunks))));

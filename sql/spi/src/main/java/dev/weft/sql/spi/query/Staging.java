@@ -42,8 +42,12 @@ public interface Staging {
      */
     record Choice(int branch, List<Integer> known, List<Type> types, boolean grouped, boolean merged) {}
 
-    /** A row of the second branch changes nothing unless its key is that of a row of the first. */
-    record Link(int from, int to) {}
+    /**
+     * A row of the second branch changes nothing unless its key is that of a row of the first.
+     *
+     * @param merged whether the source keeps only a few rows for each key, however many the second branch has
+     */
+    record Link(int from, int to, boolean merged) {}
 
     sealed interface Step {}
 

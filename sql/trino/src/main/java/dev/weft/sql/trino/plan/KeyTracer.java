@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Follows a key, which is any expression of an operator's rows, down to the branches of a plan. An operator that is not listed here ends the search. */
@@ -83,6 +84,40 @@ final class KeyTracer {
     private static List<Spot> restricting(JoinNode join, boolean left, Expression key) {
         return onSide(join, left, key)
                 .map(own -> restricting(left ? join.getLeft() : join.getRight(), own))
+                .orElse(List.of());
+    }
+
+    /**
+     * Where a condition on the key removes rows of the node and changes none, whatever is done at the other spots. The optional side of an outer
+     * join is no such spot: rows would seem to have no partners, and the source's expressions could fail on those.
+     *
+     * @param grouped whether the node's rows are grouped further up, so that a part of a key's rows will not do
+     */
+    static List<Spot> restrictingAlone(PlanNode node, Expression key, boolean grouped) {
+        if (isBranch(node)) {
+            return List.of(new Spot(node, key));
+        }
+        if (node instanceof JoinNode join) {
+            return Stream.of(true, false)
+                    .filter(left -> keepsWhole(join, left))
+                    .flatMap(left -> onSide(join, left, key).stream()
+                            .flatMap(own -> restrictingAlone(sideOf(join, left), own, grouped).stream()))
+                    .toList();
+        }
+        if (node instanceof UnionNode union) {
+            return IntStream.range(0, grouped ? 0 : union.getSources().size())
+                    .boxed()
+                    .flatMap(part ->
+                            restrictingAlone(
+                                    union.getSources().get(part), inlined(key, union.sourceSymbolMap(part)), false)
+                                    .stream())
+                    .toList();
+        }
+        return below(node, key)
+                .map(lower -> restrictingAlone(
+                        node.getSources().getFirst(),
+                        lower,
+                        grouped || keysOf(node).isPresent()))
                 .orElse(List.of());
     }
 

@@ -101,7 +101,7 @@ final class SourceOutline {
 
     private void link(PlanNode side, Expression key, PlanNode partners, Expression keyOfPartners) {
         for (Spot from : KeyTracer.deciding(side, key, true)) {
-            for (Spot to : KeyTracer.restricting(partners, keyOfPartners)) {
+            for (Spot to : KeyTracer.restrictingAlone(partners, keyOfPartners, false)) {
                 if (safe.test(from.key()) && safe.test(to.key())) {
                     links.add(new Link(from, to));
                 }

@@ -128,7 +128,8 @@ public record StageSources(OpenScopes scopes, PlannerContext planner, StatsCalcu
                     outline.links.stream()
                             .map(link -> new Staging.Link(
                                     branches.indexOf(link.from().branch()),
-                                    branches.indexOf(link.to().branch())))
+                                    branches.indexOf(link.to().branch()),
+                                    isBelow(link.to().branch(), KeyTracer::mergesEachKey)))
                             .toList(),
                     outline.partitions.stream()
                             .map(spots -> spots.stream()
