@@ -114,3 +114,14 @@ SELECT CAST(t AS varchar(10)) AS day, CAST(CAST(t AS timestamp(9)) AS varchar(7)
 FROM UNNEST(ARRAY[TIMESTAMP '2026-01-01 08:00:00'], ARRAY[CAST('a b' AS char(5))]) u(t, c);
 > day | month | hour | clock | years | whole | same
 > 2026-01-01 | 2026-01 | 2026-01-01 08 | 08:30 | [2026] | 2026-01-01 08:00:00 | true
+
+-- A timestamp that gains a zone is rounded once.
+SELECT second(CAST(TIMESTAMP '2026-12-31 23:59:59.499600' AS timestamp(0) with time zone)) whole,
+    millisecond(CAST(TIMESTAMP '1960-01-01 10:00:00.1246' AS timestamp(2) with time zone)) hundredths;
+> whole | hundredths
+> 59 | 120
+
+-- A REAL gains no digits in a VARIANT.
+SELECT CAST(v AS varchar) text, CAST(v AS decimal(20, 12)) number FROM (SELECT CAST(REAL '0.1' AS variant) v);
+> text | number
+> 1.0E-1 | 0.100000000000

@@ -76,3 +76,8 @@ SELECT DISTINCT CAST(b.x AS varchar) AS partner FROM (VALUES 0e0, 5e0) a(x) LEFT
 > -0E0
 > 0E0
 > NULL
+
+-- Maps are not distinct if their keys are not.
+SELECT count(DISTINCT m) n, min(m IS NOT DISTINCT FROM m) alike FROM (SELECT map(ARRAY[nan(), 1], ARRAY[n / 2, 0]) m FROM UNNEST(sequence(0, 3)) t(n));
+> n | alike
+> 2 | true

@@ -137,3 +137,37 @@ WINDOW w AS (ORDER BY id MEASURES LAST(x * 2) + 3 AS peak ROWS BETWEEN CURRENT R
 > 6 | 14 | 17
 SELECT * FROM (VALUES 1) t(x) MATCH_RECOGNIZE (MEASURES count(*) AS n PATTERN (a) DEFINE a AS x > ALL (SELECT 0));
 > ERROR: line 1:97: A row pattern cannot use ALL, ANY, MATCH or UNIQUE. Compute that as a column of its input
+
+-- An aggregate over a pattern cannot have DISTINCT or an order of its own.
+SELECT sum(DISTINCT x) OVER (ORDER BY x ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING PATTERN (a+) DEFINE a AS x > 0) FROM (VALUES 1, 1) t(x);
+> ERROR: line 1:8: An aggregate over a window with a PATTERN cannot have DISTINCT or ORDER BY. Collect the values with array_agg, and sort them or remove repeats afterwards
+SELECT array_agg(x ORDER BY x DESC) OVER w FROM (VALUES 1, 2) t(x)
+WINDOW w AS (ORDER BY x ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING PATTERN (a+) DEFINE a AS x > 0);
+> ERROR: line 1:8: An aggregate over a window with a PATTERN cannot have DISTINCT or ORDER BY. Collect the values with array_agg, and sort them or remove repeats afterwards
+
+-- Two ways to label the same rows are both followed, if a later definition can tell them apart.
+SELECT labels FROM (VALUES 1, 2, 3, 4) t(x) MATCH_RECOGNIZE (ORDER BY x MEASURES array_join(array_agg(CLASSIFIER()), '') AS labels
+    PATTERN ((a | b) c) DEFINE c AS PREV(CLASSIFIER()) = 'B');
+> labels
+> BC
+> BC
+SELECT labels FROM (VALUES 1, 2, 3, 4) t(x) MATCH_RECOGNIZE (ORDER BY x MEASURES array_join(array_agg(CLASSIFIER()), '') AS labels
+    PATTERN (a* b+ c) DEFINE c AS x > FIRST(b.x, 2));
+> labels
+> BBBC
+SELECT labels FROM (VALUES 1, 2, 3, 4) t(x) MATCH_RECOGNIZE (ORDER BY x MEASURES array_join(array_agg(CLASSIFIER()), '') AS labels
+    PATTERN ((a | b) (a | b) d c) DEFINE c AS PREV(FIRST(CLASSIFIER(d)), 2) = 'B');
+> labels
+> BADC
+SELECT labels FROM (VALUES 1, 2, 3, 4) t(x) MATCH_RECOGNIZE (ORDER BY x MEASURES array_join(array_agg(CLASSIFIER()), '') AS labels
+    PATTERN ((a | b) (a | b) d c) DEFINE c AS NEXT(FIRST(CLASSIFIER(b)), 2) = 'D');
+> labels
+> BADC
+
+-- A pattern over the rows of an equal one is matched anew. Each keeps the first row of two.
+SELECT x FROM (
+    SELECT x FROM UNNEST(sequence(1, 8)) t(x) MATCH_RECOGNIZE (ORDER BY x ALL ROWS PER MATCH PATTERN (a {- b -}) DEFINE a AS true)
+) MATCH_RECOGNIZE (ORDER BY x ALL ROWS PER MATCH PATTERN (a {- b -}) DEFINE a AS true) ORDER BY x;
+> x
+> 1
+> 5

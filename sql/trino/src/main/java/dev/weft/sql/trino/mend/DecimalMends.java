@@ -12,8 +12,10 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.type.DecimalConversions;
 import io.trino.spi.type.Decimals;
 import io.trino.spi.type.Int128;
+import io.trino.spi.type.VarcharType;
 import io.trino.spi.variant.Header;
 import io.trino.spi.variant.Variant;
+import io.trino.type.RealOperators;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -60,12 +62,32 @@ public final class DecimalMends {
     @Mend("util/variant/VariantUtil.asJavaDecimal")
     public static BigDecimal ofVariant(MethodHandle original, Variant value, int precision, int scale)
             throws Throwable {
+        if (isReal(value) && !EarlierRelease.predates(6)) {
+            return (BigDecimal)
+                    original.invokeExact(Variant.ofString(Float.toString(value.getFloat())), precision, scale);
+        }
         boolean isText = value.basicType() == Header.BasicType.SHORT_STRING
                 || (value.basicType() == Header.BasicType.PRIMITIVE
                         && value.primitiveType() == Header.PrimitiveType.STRING);
         return isText && vanishes(value.getString())
                 ? BigDecimal.ZERO.setScale(scale)
                 : (BigDecimal) original.invokeExact(value, precision, scale);
+    }
+
+    /** {@link #ofVariant} does the same for a decimal. */
+    @Fault(
+            is = "A `REAL` in a `VARIANT` gains digits as a text or a decimal",
+            cure = "It has the digits of a `REAL`",
+            test = "casts")
+    @Mend(value = "util/variant/VariantUtil.asVarchar", since = 6)
+    public static Slice digitsOfVariant(MethodHandle original, Variant value) throws Throwable {
+        return isReal(value)
+                ? RealOperators.castToVarchar(VarcharType.UNBOUNDED_LENGTH, Float.floatToRawIntBits(value.getFloat()))
+                : (Slice) original.invokeExact(value);
+    }
+
+    private static boolean isReal(Variant value) {
+        return value.basicType() == Header.BasicType.PRIMITIVE && value.primitiveType() == Header.PrimitiveType.FLOAT;
     }
 
     private static boolean vanishes(Slice text) {

@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.mend;
 
+import static io.trino.spi.function.InvocationConvention.InvocationReturnConvention.FAIL_ON_NULL;
+
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
@@ -13,8 +15,14 @@ import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.spi.function.InvocationConvention;
+import io.trino.spi.function.OperatorMethodHandle;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeOperators;
 import io.trino.sql.planner.plan.FrameBoundType;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 
 /** Mends the parts that run a plan: frames of windows, joins, and hashes of values. */
 public final class OperatorMends {
@@ -136,5 +144,52 @@ public final class OperatorMends {
     @Mend("spi/block/RowBlock.copyWithAppendedNull")
     public static Object padRows(MethodHandle original, Object rows) throws Throwable {
         return padMaps(original, rows);
+    }
+
+    /** The operator is made once for all threads, so it asks at each call which release it computes for. */
+    @Fault(
+            is = "Two equal maps are distinct if a key is NaN",
+            cure = "Their keys are paired as `IS NOT DISTINCT FROM` pairs them",
+            test = "equalities")
+    @Mend("spi/type/MapType.getIdenticalOperator")
+    public static OperatorMethodHandle pairIdenticalKeys(
+            MethodHandle original, TypeOperators operators, Type keys, Type values) throws Throwable {
+        var trinos = (OperatorMethodHandle) original.invokeExact(operators, keys, values);
+        if (!Equality.hasNaN(keys) && !Equality.canBeUnknown(keys)) {
+            return trinos;
+        }
+        var ours = (OperatorMethodHandle) original.invoke(new IdenticalForEqual(operators), keys, values);
+        MethodHandle isEarlier = MethodHandles.lookup()
+                .findStatic(EarlierRelease.class, "predates", MethodType.methodType(boolean.class, int.class));
+        return new OperatorMethodHandle(
+                trinos.getCallingConvention(),
+                MethodHandles.guardWithTest(
+                        MethodHandles.insertArguments(isEarlier, 0, 6),
+                        trinos.getMethodHandle(),
+                        ours.getMethodHandle()));
+    }
+
+    private static final class IdenticalForEqual extends TypeOperators {
+        private final TypeOperators operators;
+
+        IdenticalForEqual(TypeOperators operators) {
+            this.operators = operators;
+        }
+
+        @Override
+        public MethodHandle getEqualOperator(Type type, InvocationConvention convention) {
+            return operators.getIdenticalOperator(
+                    type, new InvocationConvention(convention.getArgumentConventions(), FAIL_ON_NULL, false, false));
+        }
+
+        @Override
+        public MethodHandle getHashCodeOperator(Type type, InvocationConvention convention) {
+            return operators.getHashCodeOperator(type, convention);
+        }
+
+        @Override
+        public MethodHandle getIdenticalOperator(Type type, InvocationConvention convention) {
+            return operators.getIdenticalOperator(type, convention);
+        }
     }
 }

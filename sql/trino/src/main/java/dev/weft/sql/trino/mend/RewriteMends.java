@@ -9,19 +9,24 @@ import dev.weft.sql.spi.Mend;
 import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.trino.reflect.PrivateField;
 import dev.weft.sql.trino.reflect.PrivateMethod;
+import io.trino.Session;
 import io.trino.matching.Captures;
 import io.trino.metadata.Metadata;
+import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Int128;
 import io.trino.spi.type.Type;
 import io.trino.sql.PlannerContext;
+import io.trino.sql.ir.Booleans;
 import io.trino.sql.ir.Cast;
 import io.trino.sql.ir.ComparisonOperator;
 import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.IrExpressions.Comparison;
+import io.trino.sql.ir.IrUtils;
+import io.trino.sql.planner.DomainTranslator.ExtractionResult;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolAllocator;
 import io.trino.sql.planner.SymbolsExtractor;
@@ -37,6 +42,7 @@ import io.trino.sql.tree.Union;
 import io.trino.sql.tree.WithQuery;
 import io.trino.type.TypeCoercion;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -228,5 +234,40 @@ public final class RewriteMends {
         PlanNode projected = new PlanNodes(PrivateField.read(planner, "idAllocator"))
                 .with((PlanNode) PrivateMethod.call(plan, "getRoot"), narrow, within);
         return original.invoke(planner, PrivateMethod.call(plan, "withNewRoot", projected), Optional.of(narrow));
+    }
+
+    @Fault(
+            is = "`count(*)` of one row is 1 whatever its `FILTER` says, once it is the only aggregate left",
+            cure = "The rule skips such a count",
+            test = "rules")
+    @Mend("sql/planner/iterative/rule/PruneCountAggregationOverScalar.apply")
+    public static Rule.Result countFilteredRow(
+            MethodHandle original, Object rule, AggregationNode counting, Captures captures, Rule.Context context)
+            throws Throwable {
+        return counting.getAggregations().values().stream()
+                        .anyMatch(count ->
+                                count.getFilter().isPresent() || count.getMask().isPresent())
+                ? Rule.Result.empty()
+                : (Rule.Result) original.invoke(rule, counting, captures, context);
+    }
+
+    /** The rule keeps the ranges of the conditions that are nothing but ranges. Of each other one it kept only what is no range. */
+    @Fault(
+            is = "Above a scan that enforces one condition, another can lose its part that is a range",
+            cure = "It stays whole",
+            test = "`RewriteMendsTest`")
+    @Mend("sql/planner/iterative/rule/RemoveRedundantPredicateAboveTableScan.getFullyExtractedPredicates")
+    public static ExtractionResult keepWholeConditions(
+            MethodHandle original, Object rule, Session session, Expression predicate) throws Throwable {
+        TupleDomain<Symbol> ranges = TupleDomain.all();
+        List<Expression> others = new ArrayList<>();
+        for (Expression condition : IrUtils.extractConjuncts(predicate)) {
+            var parts = (ExtractionResult) original.invoke(rule, session, condition);
+            ranges = ranges.intersect(parts.getTupleDomain());
+            if (!parts.getRemainingExpression().equals(Booleans.TRUE)) {
+                others.add(condition);
+            }
+        }
+        return new ExtractionResult(ranges, IrUtils.combineConjuncts(others));
     }
 }

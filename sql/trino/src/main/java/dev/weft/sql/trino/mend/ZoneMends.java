@@ -13,6 +13,7 @@ import io.trino.operator.scalar.DateTimeFunctions;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.type.LongTimestampWithTimeZone;
 import io.trino.spi.type.TimeZoneKey;
+import io.trino.spi.type.Timestamps;
 import java.lang.invoke.MethodHandle;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -143,5 +144,15 @@ public final class ZoneMends {
     public static int checkOffset(MethodHandle original, long millis) throws Throwable {
         TimeZoneKey.getTimeZoneKeyForOffset(TimeUnit.MILLISECONDS.toMinutes(millis));
         return (int) original.invokeExact(millis);
+    }
+
+    @Fault(
+            is = "A timestamp that gains a zone and loses digits is rounded twice",
+            cure = "It is rounded once",
+            test = "casts")
+    @Mend(value = "operator/scalar/timestamp/TimestampToTimestampWithTimeZoneCast.shortToShort", since = 6)
+    public static long roundOnce(MethodHandle original, long digits, ConnectorSession session, long micros)
+            throws Throwable {
+        return (long) original.invokeExact(digits, session, Timestamps.round(micros, (int) (6 - digits)));
     }
 }

@@ -6,10 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.weft.sql.preempt.Stops;
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.Method;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
@@ -33,7 +30,7 @@ final class CacheMendsTest {
 
     /** Asks for an entry that another thread is loading, and has that thread fail. */
     private static FutureTask<Object> waitingBehind(RuntimeException failure) throws ReflectiveOperationException {
-        ClassLoader mended = new MendedCaches();
+        ClassLoader mended = new MendedClasses(Cache.class.getPackageName());
         Class<?> builder = mended.loadClass(CacheBuilder.class.getName());
         Object cache = builder.getMethod("build")
                 .invoke(builder.getMethod("newBuilder").invoke(null));
@@ -48,28 +45,5 @@ final class CacheMendsTest {
         };
         assertThatThrownBy(() -> get.invoke(cache, "key", loader)).hasStackTraceContaining(failure.toString());
         return other;
-    }
-
-    /** Loads Guava's caches as a node does. */
-    private static final class MendedCaches extends ClassLoader {
-        private final MendingAgent agent = new MendingAgent();
-
-        @Override
-        protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-            if (!name.startsWith(Cache.class.getPackageName())) {
-                return super.loadClass(name, resolve);
-            }
-            if (findLoadedClass(name) instanceof Class<?> loaded) {
-                return loaded;
-            }
-            String path = name.replace('.', '/');
-            try (InputStream file = getResourceAsStream(path + ".class")) {
-                byte[] plain = file.readAllBytes();
-                byte[] code = Objects.requireNonNullElse(agent.transform(this, path, null, null, plain), plain);
-                return defineClass(name, code, 0, code.length);
-            } catch (IOException e) {
-                throw new ClassNotFoundException(name, e);
-            }
-        }
     }
 }
