@@ -60,7 +60,7 @@ Four local nodes, with one thread that read five million rows by `arrow`, one by
 - **Arrow takes a `float16` beside an integer for an integer,** and wrote 0.5 as 0. Comparing all integers took 5.3 s for ten million in lists; asking pandas first whether they are all whole brings the conversion to 0.4 s for arrays and 1.3 s for lists.
 - An index beside a column named `index` was called a damaged file.
 
-Left as they are: `execute` rounds nanoseconds, as Python's `datetime` must; a boolean beside floats becomes 1.0, and a text beside bytes its UTF-8; Polars' lists of categories are refused.
+Left as they were, until [an independent test](bugs/write-stored-addresses-and-masked-values.md) had the last three mended: `execute` rounds nanoseconds, as Python's `datetime` must; a boolean beside floats becomes 1.0, and a text beside bytes its UTF-8; Polars' lists of categories are refused.
 
 **Does it restate the server's rules?** No rule of rights, conversion or commit. It repeats the two things above, the upload's path and piece size, and the spelling of an interval, and tests hold each against a real cluster.
 It lowers names itself to look up a table's types, and agreed with the server on `İ`, `ẞ` and a final sigma. Unlike `weft load`, it does not trim the spaces around a column's name.

@@ -57,7 +57,7 @@ install_libraries() {
 
 # Makes build/python from conda-forge. On a machine that has no installer for it, the tests of Python are skipped.
 install_python() {
-    local installer packages=(trino-python-client sqlalchemy pandas pyarrow ibis-framework-core pip setuptools mypy)
+    local installer packages=(trino-python-client sqlalchemy pandas pyarrow polars ibis-framework-core pip setuptools mypy)
     [ "$(cat "$build/python/packages" 2>/dev/null)" != "${packages[*]}" ] || return 0
     installer=$(command -v micromamba mamba conda | head -n 1) || true
     if [ -z "$installer" ]; then

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import getpass
 import os
-import sys
 import time
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar
@@ -14,6 +13,7 @@ import pyarrow
 from weft._errors import Error, GatewayLost
 from weft._gateway import Gateway
 from weft._load import Mode, load
+from weft._source import opened
 from weft._sql import bind
 from weft._unload import Batches, unload
 
@@ -60,18 +60,10 @@ class Client:
         """Writes all rows or none, and returns their number.
 
         The table is `name` or `schema.name`, or a tuple of those parts if one has a dot. The mode `append` matches columns
-        by name. It and `replace` create a table that is missing.
+        by name. It and `replace` create a table that is missing. A stream can be written only once, also after a failure.
         """
-        if "pandas" in sys.modules and isinstance(data, sys.modules["pandas"].DataFrame):
-            from weft._frames import from_frame
-
-            data = from_frame(data)
-        elif not hasattr(data, "__arrow_c_stream__"):
-            raise Error(f"the data must be a DataFrame, or an Arrow table or stream, not a {type(data).__name__}")
-        # The C interface would turn the exceptions of a stream into bare text.
-        is_native = isinstance(data, Batches | pyarrow.RecordBatchReader)
-        stream: Any = data if is_native else _reader(data)
-        return load(self._in_turn(lambda gateway: gateway), table, stream.schema, stream, mode)
+        with opened(data) as (schema, batches):
+            return load(self._in_turn(lambda gateway: gateway), table, schema, batches, mode)
 
     def execute(self, statement: str, parameters: Sequence[object] = ()) -> list[list[Any]]:
         """Runs any statement to its end, once, and returns its rows. SET SESSION and USE do not outlast the call."""
@@ -90,13 +82,6 @@ class Client:
             except GatewayLost as loss:
                 losses.append(str(loss))
         raise GatewayLost("; ".join(losses))
-
-
-def _reader(data: ArrowStream) -> pyarrow.RecordBatchReader:
-    try:
-        return pyarrow.RecordBatchReader.from_stream(data)
-    except pyarrow.ArrowException as failure:
-        raise Error(f"the data is no table ({failure})") from None
 
 
 def _outlasting_nodes(work: Callable[[Gateway], _Result], gateway: Gateway) -> _Result:

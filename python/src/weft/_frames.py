@@ -1,13 +1,10 @@
 """Converts between Arrow and pandas where Arrow's own conversion would change a value or lose a column."""
 
-import datetime
-from collections.abc import Callable
-from typing import Any
-
 import pandas
 import pyarrow
 from pyarrow import types
 from weft._errors import Error
+from weft._objects import from_objects
 
 _NULLABLE = {
     pyarrow.bool_(): pandas.BooleanDtype(),
@@ -60,38 +57,6 @@ def _to_array(name: str, values: pandas.Series | pandas.Index) -> pyarrow.Array:
         codes = pandas.Categorical(values).codes
         return labels.take(pyarrow.array(codes, mask=codes < 0))
     try:
-        array = pyarrow.array(values, from_pandas=True)
+        return from_objects(name, values) if values.dtype == object else pyarrow.array(values, from_pandas=True)
     except (pyarrow.ArrowException, OverflowError, TypeError, ValueError) as failure:
         raise Error(f"the column {name} cannot be written ({failure}); give it one type with astype") from None
-    # Arrow goes by the first object, and would cut off times of day, zones, nanoseconds and the fraction of a float16.
-    if values.dtype == object and (
-        _holds(array.type, types.is_temporal) or (_holds(array.type, types.is_integer) and not all(map(_is_whole, values)))
-    ):
-        for given, kept in zip(values, array.to_pylist(), strict=True):
-            if not _is_same(given, kept):
-                raise Error(f"the column {name} would hold {given} as {kept}; give it one type with astype or to_datetime")
-    return array
-
-
-def _holds(kind: pyarrow.DataType, test: Callable[[pyarrow.DataType], bool]) -> bool:
-    return test(kind) or any(_holds(kind.field(part).type, test) for part in range(kind.num_fields))
-
-
-def _is_whole(given: Any) -> bool:
-    """Spares lists of tokens the comparison, which takes half a microsecond a number."""
-    items = given if pandas.api.types.is_list_like(given) else [given]
-    return given is None or (not isinstance(given, dict) and pandas.api.types.infer_dtype(items) in ("integer", "empty"))
-
-
-def _is_same(given: Any, kept: Any) -> bool:
-    match kept:
-        case None:
-            return True
-        case list():
-            return all(map(_is_same, given, kept))
-        case dict():
-            return all(_is_same(given.get(field), value) for field, value in kept.items())
-        case datetime.datetime(tzinfo=datetime.tzinfo()) if getattr(given, "tzinfo", None):
-            # Python holds no time of the hour that is repeated in autumn equal to one of another zone.
-            return bool(given.astimezone(datetime.UTC) == kept.astimezone(datetime.UTC))
-    return bool(given == kept)

@@ -17,7 +17,7 @@ from weft._errors import Error, GatewayLost, OutcomeUnknown
 _REFUSED_FOR_NOW = (429, 503)
 _LOST_BY_A_PROXY = (502, 504)
 _PAUSE_SECONDS = 0.1
-_GOODBYE_SECONDS = 2
+_TELLING_SECONDS = 2
 _SETTLE = "it took effect whole or not at all: send SETTLE WRITES, and look before you repeat it"
 
 
@@ -59,10 +59,10 @@ class Gateway:
         self._check(answer)
         return str(answer.text)
 
-    def say_goodbye(self, path: str) -> None:
-        """Ends a statement or an upload. If that fails, the gateway ends it by itself."""
+    def tell(self, method: str, path: str) -> None:
+        """Ends a statement or an upload, or keeps it alive. A failure shows at the next request, or the gateway ends it by itself."""
         with self.session() as http, contextlib.suppress(requests.RequestException):
-            http.delete(self.url + path, timeout=_GOODBYE_SECONDS)
+            http.request(method, self.url + path, timeout=_TELLING_SECONDS)
 
     def replies(self, sql: str, properties: Mapping[str, str]) -> Generator[TrinoStatus, None, None]:
         """The replies to a statement, which is cancelled if they are not read to their end."""
@@ -97,7 +97,7 @@ class Gateway:
                 raise kind(_without_commands(failure.message), failure.error_name) from None
             finally:
                 if following:
-                    self.say_goodbye(following)
+                    self.tell("DELETE", following)
         for warning in reply.warnings:
             warnings.warn(warning["message"], stacklevel=2)
 

@@ -8,6 +8,7 @@ from typing import Literal, get_args
 
 import pyarrow
 import pyarrow.parquet
+from weft._arrow import plain_parts, plain_schema
 from weft._errors import Error, GatewayLost
 from weft._gateway import Gateway
 from weft._sql import identifier, literal
@@ -19,7 +20,7 @@ _PIECE_BYTES = 8 << 20
 _KEEP_ALIVE_SECONDS = 20
 
 # A row group is what one thread of a node reads, and what is held here at once.
-_GROUP_BYTES = 32 << 20
+_GROUP_BYTES = 24 << 20
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,14 +48,14 @@ def load(
     if "" in parts or not 1 <= len(parts) <= 3:
         raise Error(f"{table!r} is not TABLE, SCHEMA.TABLE or CATALOG.SCHEMA.TABLE")
     name = _Name(*("weft", gateway.schema)[: 3 - len(parts)], *parts)
-    schema = _decoded(pyarrow.record_batch([pyarrow.nulls(0, kind) for kind in schema.types], schema.names)).schema
+    schema = plain_schema(schema)
 
     with contextlib.ExitStack() as stack:
         try:
             types = _types_of(gateway, name) if mode == "append" else {}
             fields = ", ".join(f"{identifier(field.name)} {_wanted(field, types)}" for field in schema)
             upload = stack.enter_context(_upload(gateway))
-            _stage(_Sink(gateway, upload), schema, map(_decoded, batches))
+            _stage(_Sink(gateway, upload), schema, plain_parts(batches))
         except GatewayLost as loss:
             raise GatewayLost(f"{loss}; nothing was written") from None
         except KeyboardInterrupt as interrupt:
@@ -66,17 +67,6 @@ def load(
             start = f"CREATE {'OR REPLACE ' if mode == 'replace' else ''}TABLE {name} AS"
         rows = f"weft.system.read_parquet_upload(upload => {literal(upload)}, columns => DESCRIPTOR({fields}))"
         return int(gateway.change(f"{start} SELECT * FROM TABLE({rows})")[0][0])
-
-
-def _decoded(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
-    """Categories become their values, and the notes of pandas go, which may describe an index that is no longer there."""
-    columns = batch.columns
-    for at, column in enumerate(columns):
-        if pyarrow.types.is_dictionary(column.type):
-            # Arrow cannot pick from the views in which Polars keeps its texts.
-            is_view = pyarrow.types.is_string_view(column.type.value_type)
-            columns[at] = column.dictionary.cast("large_string" if is_view else column.type.value_type).take(column.indices)
-    return pyarrow.RecordBatch.from_arrays(columns, batch.schema.names)
 
 
 def _types_of(gateway: Gateway, name: _Name) -> dict[str, str]:
@@ -115,7 +105,7 @@ def _upload(gateway: Gateway) -> Iterator[str]:
         yield upload
     finally:
         ended.set()
-        gateway.say_goodbye(f"{_UPLOADS}/{upload}")
+        gateway.tell("DELETE", f"{_UPLOADS}/{upload}")
 
 
 class _Sink:
@@ -151,17 +141,14 @@ def _stage(sink: _Sink, schema: pyarrow.Schema, batches: Iterable[pyarrow.Record
     sink.send(at_least=1)
 
 
-def _groups(batches: Iterable[pyarrow.RecordBatch]) -> Iterator[pyarrow.Table]:
-    """Cuts large batches and joins small ones."""
+def _groups(parts: Iterable[pyarrow.RecordBatch]) -> Iterator[pyarrow.Table]:
     held: list[pyarrow.RecordBatch] = []
     size = 0
-    for batch in batches:
-        step = max(1, batch.num_rows * _GROUP_BYTES // max(1, batch.nbytes))
-        for start in range(0, batch.num_rows, step):
-            held.append(batch.slice(start, step))
-            size += batch.nbytes * held[-1].num_rows // batch.num_rows
-            if size >= _GROUP_BYTES // 2:
-                yield pyarrow.Table.from_batches(held)
-                held, size = [], 0
+    for part in parts:
+        if held and size + part.nbytes > _GROUP_BYTES:
+            yield pyarrow.Table.from_batches(held)
+            held, size = [], 0
+        held.append(part)
+        size += part.nbytes
     if held:
         yield pyarrow.Table.from_batches(held)

@@ -5,6 +5,7 @@ import datetime
 import decimal
 import http.client
 import http.server
+import itertools
 import math
 import signal
 import socket
@@ -18,6 +19,7 @@ from urllib.parse import urlsplit
 
 import numpy
 import pandas
+import polars
 import pyarrow
 import weft
 from pandas.testing import assert_frame_equal
@@ -83,6 +85,7 @@ def faulty(strikes, fault=lambda: None):
                 gateway.request(self.command, self.path, body, {**self.headers, "Accept-Encoding": "identity"})
                 answer = gateway.getresponse()
                 content = answer.read()
+            requests[-1] += f" {answer.status}"
             if not struck.is_set() and strikes(requests[-1], content):
                 struck.set()
                 fault()
@@ -92,7 +95,7 @@ def faulty(strikes, fault=lambda: None):
             self.end_headers()
             self.wfile.write(content)
 
-        do_GET = do_POST = do_PUT = do_DELETE = forward
+        do_GET = do_HEAD = do_POST = do_PUT = do_DELETE = forward
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -219,6 +222,34 @@ class Values(Case):
             row = db.arrow(query, [given for given, _ in pairs]).to_pylist()[0]
         self.assertEqual(list(row.values()), [expected for _, expected in pairs])
 
+    def test_a_masked_value_is_null(self):
+        masked = numpy.ma.masked_equal(numpy.array([1.5, -999], "float32"), -999)
+        cells = {"flat": masked, "listed": [masked], "field": {"r": masked}, "lone": masked[1]}
+        db.write("masked", pandas.DataFrame({name: pandas.Series([cell, None], dtype=object)[:1] for name, cell in cells.items()}))
+        expected = {"flat": [1.5, None], "listed": [[1.5, None]], "field": {"r": [1.5, None]}, "lone": None}
+        self.assertEqual(db.arrow("TABLE masked").to_pylist(), [expected])
+
+    def test_a_uuid_is_read_at_any_depth(self):
+        key = uuid.UUID(int=258)
+        query = "SELECT array_agg(id) a, map_agg('k', id) m, CAST(ROW(max(id)) AS ROW(id uuid)) r FROM (VALUES ?) t(id)"
+        expected = [{"a": [key], "m": [("k", key)], "r": {"id": key}}]
+        self.assertEqual(db.arrow(query, [key]).to_pylist(), expected)
+        db.write("keys", db.pandas(query, [key]))
+        self.assertEqual(db.arrow("TABLE keys").to_pylist(), expected)
+
+    def test_each_pass_of_the_repeated_hour_keeps_its_instant(self):
+        instants = pandas.to_datetime(["2026-10-25 00:30Z", "2026-10-25 01:30Z"]).tz_convert("Europe/Oslo")
+        db.write("passes", pandas.DataFrame({"n": [0, 1], "seen": instants}))
+        rows = db.execute("SELECT n, seen, ARRAY[seen], MAP(ARRAY[seen], ARRAY[1]) FROM passes")
+        self.assertEqual(len(rows), 2)
+        for n, seen, (element,), (key,) in rows:
+            self.assertEqual({moment.timestamp() for moment in (seen, element, key)}, {instants[n].timestamp()})
+            self.assertEqual(db.execute("SELECT n FROM passes WHERE seen = ?", [seen]), [[n]])
+
+    def test_long_texts_may_lie_together(self):
+        texts = [f"{n:04}" * 100_000 for n in range(700)] + ["short"] * 300_000
+        self.assertEqual(db.write("documents", pyarrow.table({"body": texts})), len(texts))
+
     def test_a_sorted_stream_of_several_pieces_keeps_its_order_and_can_be_written(self):
         with db.batches(many(400_000, width=8) + " ORDER BY n DESC") as batches:
             table = pyarrow.table(batches)
@@ -247,8 +278,13 @@ class Refusals(Case):
             ({"id": [today, noon]}, "replace", "would hold"),
             ({"id": [[pandas.Timestamp(1)]]}, "replace", "would hold"),
             ({"id": pandas.Categorical([today, noon], pandas.Index([today, noon], object))}, "replace", "would hold"),
-            ({"id": pandas.Series([numpy.float16(0.5), 7], dtype=object)}, "replace", "would hold 0.5 as 0"),
+            ({"id": pandas.Series([numpy.float16(0.5), 7], dtype=object)}, "replace", "would hold .*0.5.* as 0"),
             ({"id": [[numpy.float16(0.5)], [7]]}, "replace", "would hold"),
+            ({"id": [1.5, True]}, "replace", "would hold True as 1.0"),
+            ({"id": [{"a": [1.5]}, {"a": [True]}]}, "replace", "would hold"),
+            ({"id": ["a", b"b"]}, "replace", "would hold"),
+            ({"id": [{"a": 1}, {b"a": 2}]}, "replace", "would hold"),
+            ({"id": [uuid.UUID(int=1), bytes(16)]}, "replace", "would hold"),
             ({"id": pandas.period_range(today, periods=1)}, "replace", "pandas.period"),
             ({"id": pandas.to_timedelta(["1ns"])}, "replace", "keeps milliseconds"),
             ({("a", "b"): [1]}, "replace", "several levels"),
@@ -259,6 +295,36 @@ class Refusals(Case):
         with self.fails("a name of its own"):
             db.write("kept", pandas.DataFrame({"index": [1]}, index=["a"]), "replace")
         self.assertEqual(db.execute("TABLE kept"), [[1, "a"]])
+
+    def test_what_arrow_does_not_hold_as_it_is_meant_is_refused(self):
+        keyed = pyarrow.Table.from_pandas(pandas.DataFrame({"v": [7, 5, 6]}, index=pandas.RangeIndex(1001, 1004, name="id")))
+        period = pyarrow.field("item", "int64", metadata={"ARROW:extension:name": "elsewhere.period"})
+        for data, words in [
+            (keyed, "range of the index id"),
+            (keyed.sort_by("v"), "range of the index id"),
+            (pyarrow.concat_tables([keyed, keyed]).to_reader(), "range of the index id"),
+            (polars.DataFrame({"key": [uuid.UUID(int=1)]}), "column key .*Object"),
+            (polars.DataFrame({"wide": polars.Series([1], dtype=polars.Int128)}), "column wide .*Int128"),
+            (pyarrow.table({"months": pyarrow.array([[1]], pyarrow.list_(period))}), "column months .*elsewhere.period"),
+            (pyarrow.table({"day": pyarrow.array([86_400_001], "date64")}), "column day "),
+        ]:
+            with self.subTest(words), self.fails(words):
+                db.write("unmeant", data)
+        self.assertFalse(exists("unmeant"))
+        self.assertEqual(db.write("meant", keyed.replace_schema_metadata()), 3)
+
+    def test_a_result_has_one_reader(self):
+        readers = [list, pyarrow.table, lambda rows: db.write("read_twice", rows, "replace")]
+        for first, second in itertools.product([*readers, lambda rows: next(iter(rows))], readers):
+            with db.batches("SELECT 1 AS n") as rows:
+                first(rows)
+                with self.fails("read before"):
+                    second(rows)
+        with db.batches("SELECT 1 AS n") as rows:
+            streams = [pyarrow.RecordBatchReader.from_stream(rows) for _ in range(2)]
+            self.assertEqual(len(streams[0].read_all()), 1)
+            self.assertRaisesRegex(pyarrow.ArrowException, "read before", streams[1].read_all)
+        self.assertEqual(db.execute("TABLE read_twice"), [[1]])
 
     def test_a_read_only_reads(self):
         with self.fails("only reads"):
@@ -307,6 +373,25 @@ class Faults(Case):
         with self.assertRaises(ZeroDivisionError):
             db.write("halved", pyarrow.RecordBatchReader.from_batches(pyarrow.Schema.from_pandas(self.frame), batches()))
         self.assertFalse(exists("halved"))
+
+    def test_a_stream_is_not_written_again_after_a_failure(self):
+        db.write("taken", self.frame)
+        for stream in [lambda: db.batches("SELECT 3 AS n"), lambda: pyarrow.table(self.frame).to_reader()]:
+            rows = stream()
+            with self.fails("already exists"):
+                db.write("taken", rows)
+            with self.fails("read before|has read from this stream"):
+                db.write("taken", rows, "replace")
+        self.assertEqual(len(db.execute("TABLE taken")), 2)
+
+    def test_a_reader_tells_the_gateway_that_it_goes_on(self):
+        with (
+            faulty(lambda request, _: request.startswith("DELETE")) as (url, requests),
+            mock.patch("weft._unload.HEARTBEAT_SECONDS", 0),
+            self.client(url).batches(many(10_000_000, width=6)) as rows,
+        ):
+            next(rows)
+            self.assertRegex(requests[-1], "^HEAD /v1/statement/executing/.* 200$")
 
     def test_a_read_starts_again_on_the_next_gateway(self):
         with socket.socket() as closed, faulty(self.second_fragments()) as (url, _):

@@ -66,6 +66,16 @@ final class PythonTest {
     }
 
     @Test
+    void randomNestedColumnsOfEachLibraryComeBack() {
+        LocalCluster.shared().connectToNewSchema("python_columns").close();
+        assertThat(python(List.of(
+                        SCRIPTS.resolve("columns.py").toString(),
+                        LocalCluster.shared().server(0).toString(),
+                        "python_columns")))
+                .isEqualTo("passed\n");
+    }
+
+    @Test
     void theExamplesOfTheManualRun() throws IOException {
         Document page = Document.in("docs").stream()
                 .filter(document -> document.toString().endsWith("clients.md"))

@@ -189,7 +189,7 @@ final class TextValues {
         ZonedDateTime time = Instant.ofEpochMilli(instant.getEpochMillis())
                 .atZone(instant.getTimeZoneKey().getZoneId());
         if (time.getZone().getRules().getValidOffsets(time.toLocalDateTime()).size() > 1) {
-            throw refusal("the clocks showed " + instant
+            throw refusal("the clocks of " + time.getZone() + " showed " + time.toLocalDateTime()
                     + " twice; use a --query that converts the column AT TIME ZONE 'UTC'");
         }
         return instant.toString();

@@ -12,17 +12,21 @@ import io.trino.execution.SqlQueryExecution;
 import io.trino.execution.StageId;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.type.SqlTimestampWithTimeZone;
+import io.trino.spi.type.TimeZoneKey;
 import io.trino.sql.planner.optimizations.PlanNodeSearcher;
 import io.trino.sql.planner.plan.TableFinishNode;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Prepare;
 import io.trino.sql.tree.Use;
 import java.lang.invoke.MethodHandle;
+import java.time.Instant;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Mends what passes between a gateway and its clients beside the rows: a session's state, and requests to cancel. */
+/** Mends what passes between a gateway and its clients: a session's state, requests to cancel, and the spelling of values. */
 public final class ProtocolMends {
     private static final Pattern FITS_IN_A_HEADER = Pattern.compile("\\p{Graph}(\\p{Print}*\\p{Graph})?");
 
@@ -83,6 +87,25 @@ public final class ProtocolMends {
         }
         query.addPreparedStatement(prepare.getName().getValue(), preparedIn(PrivateField.read(query, "query")));
         return Futures.immediateVoidFuture();
+    }
+
+    @Fault(
+            is =
+                    "A time of the hour that is repeated in autumn is sent with its zone's name alone, so clients take the second pass for the first",
+            cure = "The second is sent with its offset",
+            test = "`PythonTest`")
+    @Mend("spi/type/SqlTimestampWithTimeZone.toString")
+    public static String oneInstant(MethodHandle original, SqlTimestampWithTimeZone value) throws Throwable {
+        ZonedDateTime time = Instant.ofEpochMilli(value.getEpochMillis())
+                .atZone(value.getTimeZoneKey().getZoneId());
+        if (time.equals(time.withEarlierOffsetAtOverlap())) {
+            return (String) original.invoke(value);
+        }
+        // The mean times of long ago have seconds, which an offset cannot hold.
+        int seconds = time.getOffset().getTotalSeconds();
+        TimeZoneKey offset = TimeZoneKey.getTimeZoneKeyForOffset(seconds % 60 == 0 ? seconds / 60 : 0);
+        return (String) original.invoke(SqlTimestampWithTimeZone.newInstance(
+                value.getPrecision(), value.getEpochMillis(), value.getPicosOfMilli(), offset));
     }
 
     private static String preparedIn(String sql) {
