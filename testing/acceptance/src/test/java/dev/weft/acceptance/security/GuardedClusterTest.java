@@ -18,8 +18,11 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.Sql;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -130,6 +133,28 @@ final class GuardedClusterTest {
                 .orThrow();
         assertThat(admin.longValue("SELECT sum(n) FROM inbox")).isEqualTo(3);
         admin.execute("DROP TABLE inbox");
+    }
+
+    /** Clients send a password in ISO-8859-1 or in UTF-8, and the second one here is also a text in the other encoding. */
+    @Test
+    void aPasswordThatIsAcceptedSignsInInEitherEncoding() throws Exception {
+        fails(admin, "CREATE USER spender PASSWORD 'price-in-€-99'", "JDBC cannot send");
+        user("accented", 0).close();
+        for (String password : List.of("pässwörd-1", "pÃ¤ssword-2")) {
+            admin.execute("ALTER USER accented PASSWORD '%s'".formatted(password));
+            for (Charset encoding : List.of(StandardCharsets.ISO_8859_1, StandardCharsets.UTF_8)) {
+                assertThat(statusFor("accented:" + password, encoding)).isEqualTo(200);
+                assertThat(statusFor("accented:" + password.replace("ss", "ß"), encoding))
+                        .isEqualTo(401);
+            }
+        }
+        admin.execute("DROP USER accented");
+    }
+
+    private static int statusFor(String credentials, Charset encoding) throws Exception {
+        String offer = "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(encoding));
+        return cluster.http("https", cluster.port(0), "POST", "/v1/statement", "Authorization", offer)
+                .statusCode();
     }
 
     @Test

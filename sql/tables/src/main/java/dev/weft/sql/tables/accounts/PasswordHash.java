@@ -1,5 +1,8 @@
 package dev.weft.sql.tables.accounts;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.security.GeneralSecurityException;
@@ -7,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
@@ -48,8 +52,17 @@ public record PasswordHash(@JsonValue String text) {
         return of(new byte[SALT_BYTES], new byte[KEY_BITS / Byte.SIZE]);
     }
 
-    /** Checks a password against this hash. This is slow by design. */
+    /**
+     * Checks a password against this hash. This is slow by design. A client does not say how it has encoded a password, so one that was
+     * read as UTF-8 may also have been meant as ISO-8859-1.
+     */
     public boolean matches(String password) {
+        return Stream.of(password, new String(password.getBytes(UTF_8), ISO_8859_1))
+                .distinct()
+                .anyMatch(this::isOf);
+    }
+
+    private boolean isOf(String password) {
         String[] parts = text.split(":");
         HexFormat hex = HexFormat.of();
         return MessageDigest.isEqual(

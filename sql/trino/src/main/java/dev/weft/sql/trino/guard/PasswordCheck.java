@@ -1,5 +1,9 @@
 package dev.weft.sql.trino.guard;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import dev.weft.sql.tables.access.Logins;
 import dev.weft.sql.tables.access.SignIn;
 import io.trino.server.security.AuthenticationException;
@@ -27,7 +31,8 @@ record PasswordCheck(Logins logins) implements Authenticator {
                 .orElseThrow(() -> new AuthenticationException("This cluster needs a password", CHALLENGE));
         String user = credentials.getUser();
         try {
-            SignIn signIn = logins.verify(user, credentials.getPassword().orElseThrow(), HostFilter.clientOf(request));
+            SignIn signIn =
+                    logins.verify(user, asTyped(credentials.getPassword().orElseThrow()), HostFilter.clientOf(request));
             if (signIn == SignIn.REFUSED) {
                 throw new AuthenticationException("Wrong user name or password", CHALLENGE);
             }
@@ -45,5 +50,11 @@ record PasswordCheck(Logins logins) implements Authenticator {
                     .entity(e.getMessage())
                     .build());
         }
+    }
+
+    /** Trino reads a password as ISO-8859-1, which its drivers send. Browsers and most other clients send UTF-8. */
+    private static String asTyped(String password) {
+        byte[] sent = password.getBytes(ISO_8859_1);
+        return Utf8.isWellFormed(sent) ? new String(sent, UTF_8) : password;
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.access.syntax;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.collect.Sets;
 import dev.weft.sql.spi.syntax.Tokens;
 import dev.weft.sql.spi.syntax.Tokens.Kind;
@@ -120,6 +122,9 @@ public final class AccessParser {
         if (text.text().length() < PASSWORD_LENGTH_MIN || text.text().length() > PASSWORD_LENGTH_MAX) {
             throw tokens.error(
                     text, "A password has %d to %d characters".formatted(PASSWORD_LENGTH_MIN, PASSWORD_LENGTH_MAX));
+        }
+        if (!ISO_8859_1.newEncoder().canEncode(text.text())) {
+            throw tokens.error(text, "A password has only characters of ISO-8859-1, since JDBC cannot send others");
         }
         return new Password(text.text(), hashed, start, text.end());
     }
