@@ -93,9 +93,11 @@ public final class EntityTags implements ExecutionInterceptor {
     }
 
     private static boolean isStillListed(LakeFolder lake, Location file, String tag) {
+        // Trino starts a listing only from a name in ASCII.
+        String start = file.fileName().replaceFirst("(?s)\\P{ASCII}.*", "");
         Map<String, String> tags = new HashMap<>();
         return lake.reach(() -> ScopedValue.where(LISTED, tags).call(() -> {
-            FileIterator found = lake.files().listFilesStartingFrom(file.parentDirectory(), file.fileName());
+            FileIterator found = lake.files().listFilesStartingFrom(file.parentDirectory(), start);
             while (found.hasNext()) {
                 if (found.next().location().path().equals(file.path())) {
                     return tag.equals(tags.get(file.path()));

@@ -52,7 +52,7 @@ final class UnreplacedReads {
     private UnreplacedReads() {}
 
     /**
-     * Waits until a write would give another time to each file that was just listed. One that has an ETag needs no time. The store's clock
+     * Waits until a write would give another time to each file that was just listed. An ETag does not spare that, since it may be a placeholder. The store's clock
      * may be far from ours, so no file counts as old until this node has waited for it.
      */
     static void settle(LakeFolder folder, Collection<FileEntry> files) {
@@ -70,9 +70,8 @@ final class UnreplacedReads {
 
     private static Duration tickOf(FileEntry file) {
         return EntityTags.of(file)
-                .map(tag -> ChangeTags.timeOf(tag)
-                        .map(changed -> isWholeSecond(changed) ? COARSE_TICK : FINE_TICK)
-                        .orElse(Duration.ZERO))
+                .flatMap(ChangeTags::timeOf)
+                .map(changed -> isWholeSecond(changed) ? COARSE_TICK : FINE_TICK)
                 .orElse(COARSE_TICK);
     }
 

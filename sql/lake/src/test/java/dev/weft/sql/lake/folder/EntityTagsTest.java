@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which reads pass although their ETag is not the listed one. The server has one file, whose contents are the tag that it serves. */
 final class EntityTagsTest {
-    private static final Location FILE = Location.of("s3://lake/t/a");
+    private static final Location FILE = Location.of("s3://lake/t/köln");
     private static final String LISTED = "listed";
 
     private volatile String served = "served";
@@ -105,9 +105,9 @@ final class EntityTagsTest {
         try (exchange) {
             String listing = """
                     <ListBucketResult><Name>lake</Name><IsTruncated>false</IsTruncated><Contents>
-                    <Key>t/a</Key><Size>6</Size><ETag>%s</ETag><LastModified>%s</LastModified>
+                    <Key>t/köln</Key><Size>6</Size><ETag>%s</ETag><LastModified>%s</LastModified>
                     </Contents></ListBucketResult>""".formatted(LISTED, written);
-            byte[] body = (exchange.getRequestURI().getPath().endsWith("/a") ? served : listing).getBytes(UTF_8);
+            byte[] body = (exchange.getRequestURI().getPath().endsWith("/köln") ? served : listing).getBytes(UTF_8);
             exchange.getResponseHeaders().add("Connection", "close");
             exchange.getResponseHeaders().add("ETag", served);
             exchange.getResponseHeaders()

@@ -28,10 +28,10 @@ import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class UnreplacedReadsTest {
-    /** The store's clock is decades behind ours. */
+    /** The store's clock is decades behind ours, and it may give all files one ETag. */
     @ParameterizedTest
     @NullSource
-    @ValueSource(strings = "changed 1970-01-01T00:00:00Z")
+    @ValueSource(strings = {"changed 1970-01-01T00:00:00Z", "00000000000000000000000000000000-1"})
     void aWriteAfterAListingHasAnotherTimeWhereOnlySecondsAreKept(String tag, @TempDir Path dir) {
         var lake = new LakeFolder(Map.of("location", dir.toString()));
         var file = new FileEntry(lake.locate("t").appendPath("a"), 4, Instant.EPOCH, Optional.empty());
