@@ -247,6 +247,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Some views still failed, or gave other rows, once a table had gained a column](views-still-saw-new-columns.md) |  | fixed |
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
 | WRONG | [A write under a slow clock answered for the time before it](write-under-a-slow-clock-stands-for-the-past.md) |  | fixed |
+| WRONG | [A time of autumn's repeated hour reached clients an hour early](repeated-hour-arrived-an-hour-early.md) | E308 | fixed |
 | HOLE | [The address of a refusal answered for any statement](address-of-a-refusal-answered-for-any-statement.md) |  | fixed |
 | CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
@@ -628,6 +629,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [Under a truncation of a width above 2^30, filters missed rows of an Iceberg table](very-wide-truncation-hid-rows.md) |  | fixed |
 | LOSS | [Widening a row of an Iceberg table emptied each field whose name has a capital](widening-a-row-emptied-fields-with-capitals.md) |  | fixed |
 | LOSS | [A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name](withdrawn-creation-deleted-the-next-table.md) |  | fixed |
+| LOSS | [A write of a stream that was repeated after a failure confirmed a part of its rows, or emptied the table](repeated-write-of-a-stream-lost-rows.md) | E301 | fixed |
+| LOSS | [`write` dropped the keys of an Arrow table that pandas had made](write-of-arrow-dropped-a-named-index.md) | E305 | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
 | WRONG | [One bad row ended the doubt about its column](bad-rows-hid-doubts.md) | W2 | fixed |
 | WRONG | [Through CSV into a new table, one blank text made numbers of the other texts in its column](blank-text-undid-the-marks-of-its-column.md) |  | fixed |
@@ -658,6 +661,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A scan under a `LIMIT` did not notice that its attached file had been replaced](limit-missed-a-replaced-file.md) |  | fixed |
 | WRONG | [An attached file that was replaced within its second was read in silence](file-replaced-within-its-second-was-read.md) |  | fixed |
 | WRONG | [An attached file on a mount was read in silence after one of its size and time had replaced it](file-of-one-size-and-time-passed-for-another.md) |  | fixed |
+| WRONG | [A scan mixed two versions of a file where S3 gives all files one ETag](placeholder-etag-let-a-scan-mix-two-files.md) | E312 | fixed |
+| WRONG | [`write` stored other values than it was given, or failed obscurely on nested ones](write-stored-addresses-and-masked-values.md) | E306, E307, E313 | fixed |
 | PROMISE | [A server that lists other ETags than it serves could not be read](server-with-two-tags-was-unreadable.md) |  | fixed |
 | WRONG | [The allowance for a server with two ETags passed the bytes of another file](guard-for-two-tags-passed-other-contents.md) |  | fixed |
 | WRONG | [`t_cdf(1, 1e16)` was 0.5](t-distribution-lost-its-digits.md) |  | fixed |
@@ -750,6 +755,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [weft unload wrote a row of CSV that weft load refused as a repeated header](unloaded-row-looked-like-a-header.md) |  | fixed |
 | PROMISE | [One view of another engine in an attached service failed every listing of columns](view-of-spark-failed-every-listing.md) |  | fixed |
 | PROMISE | [A widened Iceberg column could not be filtered](widened-iceberg-column-could-not-be-filtered.md) |  | fixed |
+| PROMISE | [`weft load` refused an unloaded CSV that ended in a total](load-refused-an-unloaded-total.md) | E309 | fixed |
+| PROMISE | [A file with a name beyond ASCII could not be read where S3 lists and serves different ETags](name-beyond-ascii-failed-on-other-etags.md) | E311 | fixed |
+| PROMISE | [Python could not read a UUID inside an array, a map or a row](nested-uuid-could-not-be-read-in-python.md) | E302 | fixed |
+| PROMISE | [A slow but steady reader of `batches` was dropped as silent](steady-reader-of-batches-was-dropped.md) | E310 | fixed |
 
 ## Security
 
@@ -834,6 +843,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A user could make herself, or anyone, impossible to drop](user-could-not-be-dropped.md) | G7 | fixed |
 | PROMISE | [A worker in the list of servers ended a command with HTTP 404](worker-in-the-list-of-servers-ended-a-command.md) |  | fixed |
 | PROMISE | [A write had no last line in the audit log if its gateway was killed just after it](write-had-no-last-line-after-a-kill.md) |  | fixed |
+| PROMISE | [A password beyond ASCII was accepted, and then called wrong](password-beyond-ascii-locked-its-user-out.md) | E303 | fixed |
 
 ## Jobs and schedules
 

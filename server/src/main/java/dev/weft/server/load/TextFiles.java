@@ -17,6 +17,7 @@ import dev.weft.sql.io.load.text.CsvSniffer;
 import dev.weft.sql.io.load.text.CsvSurvey;
 import dev.weft.sql.io.load.text.Doubts;
 import dev.weft.sql.io.load.text.FolderColumns;
+import dev.weft.sql.io.load.text.HeaderQuotes;
 import dev.weft.sql.io.load.text.LineCutter;
 import dev.weft.sql.io.load.text.RecordCutter;
 import dev.weft.sql.io.load.text.Sighting;
@@ -98,9 +99,12 @@ final class TextFiles implements InputFiles {
                     progress.accept(input.raw().getCount() - reported);
                     reported = input.raw().getCount();
                 }
-                survey.flatMap(CsvSurvey::endFile)
-                        .filter(_ -> !options.keepsTotal && !isUnloaded(cutter))
-                        .ifPresent(TextFiles::refuseTotal);
+                if (cutter instanceof CsvCutter csv) {
+                    survey.orElseThrow()
+                            .endFile(new HeaderQuotes(csv.header(), csv::hasQuotedName))
+                            .filter(_ -> !options.keepsTotal && !isUnloaded(cutter))
+                            .ifPresent(TextFiles::refuseTotal);
+                }
             } catch (IOException e) {
                 throw TextInput.unreadable(file, e);
             }

@@ -644,6 +644,24 @@ final class LoadTest {
     }
 
     @Test
+    void anUnloadedTotalIsDataUnderAHeaderThatCannotBeSigned() throws IOException {
+        Path unloaded = dir.resolve("shares.csv");
+        String report = "SELECT * FROM (VALUES ('North', 40), ('Total', 40)) t(region, \"% of sales\") ORDER BY 1";
+        LocalCluster.shared()
+                .weft("unload", "--query=" + report, unloaded.toString())
+                .orThrow();
+        load("shares", unloaded).orThrow();
+        assertThat(sql.column("SELECT region FROM shares")).containsExactlyInAnyOrder("North", "Total");
+
+        for (String sheet : List.of(
+                "region,\"net, %\"\nNorth,40\nTotal,40\n",
+                "\"region\",\"net, %\"\n\"North\",40\n\"Total\",40\n", "region,net\n\"North\",40\n\"Total\",40\n")) {
+            assertThat(load("other_shares", write("sheet.csv", sheet)).messages())
+                    .contains("--keep-total");
+        }
+    }
+
+    @Test
     void otherProgramsEscapesMakeNoText() throws IOException {
         Path file = write("escaped.jsonl", """
                 {"a": 1, "b": "2026-03-01", "c": 47}

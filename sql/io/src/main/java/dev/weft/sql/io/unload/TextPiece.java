@@ -6,6 +6,7 @@ import dev.weft.sql.io.load.text.Conventions;
 import dev.weft.sql.io.load.text.CsvDialect;
 import dev.weft.sql.io.load.text.CsvFields;
 import dev.weft.sql.io.load.text.CsvRecords;
+import dev.weft.sql.io.load.text.CsvSurvey;
 import dev.weft.sql.io.load.text.FieldParser;
 import dev.weft.sql.io.load.text.HeaderNames;
 import dev.weft.sql.io.load.text.HeaderQuotes;
@@ -28,6 +29,7 @@ final class TextPiece implements PieceWriter {
     private final List<String> names;
     private final List<Type> types;
     private final boolean csv;
+    private final boolean isSigned;
     private final HeaderNames headerNames;
     private final UnmarkedTexts unmarked;
 
@@ -40,6 +42,7 @@ final class TextPiece implements PieceWriter {
         this.csv = csv;
         var header = HeaderQuotes.ofUnload(
                 names, column -> isText(types.get(column)), column -> FieldParser.isNested(types.get(column)));
+        isSigned = header.isSigned();
         headerNames = new HeaderNames(names);
         unmarked = new UnmarkedTexts(names, header, column -> csv && isText(types.get(column)));
         fields = new String[names.size()];
@@ -125,11 +128,12 @@ final class TextPiece implements PieceWriter {
         return line.toString();
     }
 
-    /** Without quotes, a load would ask whether a text such as NA means NULL, and make a number of one such as 1.10. */
-    private static boolean needsQuotes(Type type, String text) {
+    /** Without quotes, a load would ask whether a text such as NA means NULL, make a number of one such as 1.10, and refuse a closing Total. */
+    private boolean needsQuotes(Type type, String text) {
         return !TextValues.isLiteral(type, text)
                 && (CsvFields.needsQuotes(text)
                         || Conventions.mayMeanNull(Slices.utf8Slice(text))
+                        || (!isSigned && CsvSurvey.isTotal(Slices.utf8Slice(text)))
                         || (isText(type) && TextMarks.mayBeValue(text)));
     }
 }

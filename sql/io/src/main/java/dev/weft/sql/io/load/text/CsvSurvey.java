@@ -25,6 +25,7 @@ public final class CsvSurvey {
     private String firstEmptyRow = "";
     private Optional<Sighting> total = Optional.empty();
     private Optional<Sighting> closingTotal = Optional.empty();
+    private boolean isTotalQuoted;
     private Optional<String> onlyName = Optional.empty();
 
     public CsvSurvey(List<String> header, CsvDialect dialect) {
@@ -53,6 +54,7 @@ public final class CsvSurvey {
             Slice label = record.field(column);
             if (label != null) {
                 closingTotal = isTotal(label) ? Optional.of(record.sighting(label)) : Optional.empty();
+                isTotalQuoted = record.isQuoted(column);
                 total = total.or(() -> closingTotal);
                 return;
             }
@@ -60,14 +62,17 @@ public final class CsvSurvey {
         closingTotal = record.hasOnlyEmptyFields() ? closingTotal : Optional.empty();
     }
 
-    /** The label of a file's last row, if that is where a spreadsheet puts its sums. Call it at the end of each file. */
-    public Optional<Sighting> endFile() {
-        Optional<Sighting> last = closingTotal;
+    /**
+     * The label of a file's last row, if that is where a spreadsheet puts its sums. Call it at the end of each file. Where an unload
+     * cannot sign the header, it marks such a label as data by quotes.
+     */
+    public Optional<Sighting> endFile(HeaderQuotes header) {
+        Optional<Sighting> last = closingTotal.filter(_ -> !(isTotalQuoted && header.isUnsignedUnload()));
         closingTotal = Optional.empty();
         return last;
     }
 
-    private static boolean isTotal(Slice label) {
+    public static boolean isTotal(Slice label) {
         return label.length() > 0
                 && label.length() <= LABEL_BYTES_MAX
                 && "GSTgst ".indexOf(label.getByte(0)) >= 0

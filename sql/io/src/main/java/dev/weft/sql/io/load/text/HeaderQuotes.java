@@ -70,6 +70,12 @@ public final class HeaderQuotes {
                 .orElse(usual);
     }
 
+    /** Whether an unload would have written this header, having found no way to sign it. */
+    public boolean isUnsignedUnload() {
+        var unloaded = ofUnload(names.stream().map(Name::text).toList(), _ -> true, _ -> false);
+        return !isSigned() && unloaded.names.equals(names);
+    }
+
     /** Whether a name has quotes that a name like it lacks. */
     public boolean marks(int column) {
         return names.get(column).isQuoted() && bareShapes.contains(shape(column));
