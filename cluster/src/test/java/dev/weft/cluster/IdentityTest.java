@@ -77,17 +77,17 @@ final class IdentityTest {
         Files.deleteIfExists(spare);
 
         opensAsBefore();
-        assertThat(first).content().contains("\"format\":5");
+        assertThat(first).content().contains("\"format\":6");
     }
 
     @Test
     void aNewerFormatInEitherCopyIsNotTakenForDamage() throws IOException {
         for (Path copy : List.of(first, spare)) {
             String sound = Files.readString(copy);
-            Files.writeString(copy, "{\"format\":6,\"nodeId\":{}}");
+            Files.writeString(copy, "{\"format\":99,\"nodeId\":{}}");
 
-            assertThatThrownBy(() -> Identity.open(directory)).hasMessageContaining("it has format 6");
-            assertThat(copy).hasContent("{\"format\":6,\"nodeId\":{}}");
+            assertThatThrownBy(() -> Identity.open(directory)).hasMessageContaining("it has format 99");
+            assertThat(copy).hasContent("{\"format\":99,\"nodeId\":{}}");
             Files.writeString(copy, sound);
         }
     }

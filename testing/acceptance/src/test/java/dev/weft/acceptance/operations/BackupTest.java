@@ -105,7 +105,7 @@ final class BackupTest {
             index.write("{\"format\": 9}".getBytes(UTF_8));
         }
         assertThat(old.weft("restore", folder.toString()).messages())
-                .isEqualTo("weft: the backup in " + folder + " has format 9, and this release reads formats 1 to 5\n");
+                .isEqualTo("weft: the backup in " + folder + " has format 9, and this release reads formats 1 to 6\n");
     }
 
     private void bringsBackSingleThings(Sql sql) {

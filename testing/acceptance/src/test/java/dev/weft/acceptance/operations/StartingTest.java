@@ -44,7 +44,7 @@ final class StartingTest {
 
         assertThat(node.exitCode()).isOne();
         assertThat(node.err())
-                .endsWith("it has format 9, and this release reads formats 1 to 5; nothing in it was changed\n");
+                .endsWith("it has format 9, and this release reads formats 1 to 6; nothing in it was changed\n");
         assertThat(identity).hasContent("{\"format\": 9}");
         assertThat(dir.resolve("node/logs/node.log"))
                 .content()

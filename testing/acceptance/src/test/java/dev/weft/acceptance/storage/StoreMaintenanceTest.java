@@ -154,7 +154,7 @@ final class StoreMaintenanceTest {
 
     /** As {@code weft backup} begins and ends, but with no hurry in between. */
     private String callBackups(String method, String path, String body) throws Exception {
-        var request = HttpRequest.newBuilder(cluster.server(1).resolve("/weft/backups/v5" + path))
+        var request = HttpRequest.newBuilder(cluster.server(1).resolve("/weft/backups/v6" + path))
                 .header("X-Trino-User", "test")
                 .method(method, BodyPublishers.ofString(body));
         try (var http = HttpClient.newHttpClient()) {

@@ -27,10 +27,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * does what is left, on any gateway.
  *
  * <pre>
- * POST   /weft/NAME/v5      takes a {@link BackupOrder}, and returns its job's id
- * GET    /weft/NAME/v5/ID   returns the job's {@link BackupJob.Status} within about a second
- * PUT    /weft/NAME/v5/ID   does the same, and says that the client has found the mark
- * DELETE /weft/NAME/v5/ID   cancels the job, if it still runs
+ * POST   /weft/NAME/v6      takes a {@link BackupOrder}, and returns its job's id
+ * GET    /weft/NAME/v6/ID   returns the job's {@link BackupJob.Status} within about a second
+ * PUT    /weft/NAME/v6/ID   does the same, and says that the client has found the mark
+ * DELETE /weft/NAME/v6/ID   cancels the job, if it still runs
  * </pre>
  */
 public final class BackupJobs implements WebService {
