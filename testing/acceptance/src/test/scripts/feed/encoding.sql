@@ -116,10 +116,10 @@ CREATE MODEL enc_unbounded WITH (label = 'size', hidden = ARRAY[8], standardize 
 -- quiet
 TRAIN MODEL enc_unbounded FOR 1 ITERATION;
 CREATE VIEW overflowing AS SELECT 1e300 AS kg, size FROM parcels WHERE id = 2;
-SELECT prediction, probabilities FROM TABLE(predict('enc_unbounded', TABLE(overflowing)));
+SELECT prediction, probabilities FROM TABLE(predict('enc_unbounded', TABLE(overflowing), version => 1));
 > prediction | probabilities
 > NULL | [NaN, NaN, NaN]
-SELECT row_count, accuracy, log_loss, confusion_matrix FROM TABLE(evaluate('enc_unbounded', TABLE(overflowing)));
+SELECT row_count, accuracy, log_loss, confusion_matrix FROM TABLE(evaluate('enc_unbounded', TABLE(overflowing), version => 1));
 > row_count | accuracy | log_loss | confusion_matrix
 > 1 | 0.0 | NULL | [[0, 0, 0], [0, 0, 0], [0, 0, 0]]
 

@@ -25,6 +25,8 @@ SELECT * FROM TABLE(predict(model => 'rated', input => TABLE(SELECT 1e0 AS x), v
 
 -- The definition goes with the content into a restore and a clone. Both train on with their own options.
 ALTER MODEL rated RESTORE VERSION 1;
+> model | version | published | changes
+> rated | 3 | true | []
 SELECT * FROM TABLE(predict(model => 'rated', input => TABLE(SELECT 1e0 AS x)));
 > prediction | probabilities | model_version | x
 > 4.0 | NULL | 3 | 1.0

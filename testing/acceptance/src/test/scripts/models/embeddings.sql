@@ -130,6 +130,8 @@ UNION ALL SELECT count(*) FROM keyed.embeddings FOR VERSION AS OF 200 WHERE laye
 
 -- A clone and a restored version have the vectors of their original, and train on from them alike.
 ALTER MODEL keyed RESTORE VERSION 200;
+> model | version | published | changes
+> keyed | 401 | true | []
 
 CREATE MODEL keyed_clone CLONE keyed;
 

@@ -79,6 +79,8 @@ SELECT count(*) FROM system.audit FOR VERSION AS OF 1;
 
 -- A restore is a new version in the same files, with the optimizer's state.
 ALTER MODEL prod RESTORE VERSION 'first_night';
+> model | version | published | changes
+> prod | 41 | true | []
 SELECT version, tags, restored_from, fingerprint = first_value(fingerprint) OVER (ORDER BY version) AS like_the_first FROM prod.versions ORDER BY 1;
 > version | tags | restored_from | like_the_first
 > 10 | [first_night] | NULL | true

@@ -3,7 +3,10 @@ package dev.weft.training.encoding;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The training loss of the best constant prediction on some rows, and its deviation from row to row. */
 public record ConstantLoss(float mean, float deviation) {
@@ -12,13 +15,19 @@ public record ConstantLoss(float mean, float deviation) {
         return loss < 0.99 * mean - 3 * deviation / Math.sqrt(rows);
     }
 
+    /** Whether that mean is over so many times a constant's, beyond what chance can do. */
+    public boolean isExceededBy(double loss, double rows, double times) {
+        return mean > 0 && loss > times * mean + 3 * deviation / Math.sqrt(rows);
+    }
+
     /**
-     * Gathers labels. They are rounded sums, since they only decide whether a result is worth a closer look.
+     * Gathers labels. They are rounded sums, since no verdict needs their last digits.
      *
      * @param sums in pairs, of the weights and of their squares: for each class, or times each power of a quantity
      */
     public record Labels(@JsonValue double[] sums) {
         private static final int POWERS = 5;
+        private static final int RECORDED_CLASSES_MAX = 128;
 
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         public Labels {}
@@ -42,6 +51,24 @@ public record ConstantLoss(float mean, float deviation) {
 
         public void add(Labels other) {
             Arrays.setAll(sums, at -> sums[at] + other.sums[at]);
+        }
+
+        /** The classes' shares, or the mean in the label's own units. */
+        public List<Float> bestPrediction(PredictionTarget target) {
+            if (target instanceof PredictionTarget.Quantity quantity) {
+                return Stream.of((float) quantity.inUnitsOfLabel(sums[2] / sums[0]))
+                        .filter(Float::isFinite)
+                        .toList();
+            }
+            double[] weights = IntStream.range(0, target.width())
+                    .mapToDouble(at -> sums[2 * at])
+                    .toArray();
+            double all = Arrays.stream(weights).sum();
+            return weights.length > RECORDED_CLASSES_MAX
+                    ? List.of()
+                    : Arrays.stream(weights)
+                            .mapToObj(weight -> (float) (weight / all))
+                            .toList();
         }
 
         public Optional<ConstantLoss> lossOf(PredictionTarget target, long rows) {

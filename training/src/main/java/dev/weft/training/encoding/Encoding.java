@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -151,6 +152,21 @@ public record Encoding(
                 exactHashes,
                 crosses,
                 weightExponent);
+    }
+
+    /** This encoding, with held-out rows that are ranked by their ids even if it was fitted to all rows. It must have an id. */
+    public Encoding rankedById() {
+        SortedMap<String, Long> sizes = new TreeMap<>();
+        if (target.orElse(null) instanceof PredictionTarget.Classes classes) {
+            for (int at = 0; at < classes.width(); at++) {
+                sizes.put(
+                        classes.values().get(at),
+                        classes.fitted().isEmpty()
+                                ? rows / classes.width()
+                                : classes.fitted().get(at).rows());
+            }
+        }
+        return isDrawnById() ? this : drawnById(new IdSample(1, sizes, 0, Optional.empty()));
     }
 
     /** This encoding with the order and the counts that rest on all rows, whatever their ids. */

@@ -27,7 +27,8 @@ public record RowCounts(
         long unknownLabels,
         SortedMap<String, Long> unknownValues,
         Optional<List<String>> drifted,
-        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<ConstantLoss> constantLoss) {
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<ConstantLoss> constantLoss,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<TrainedLabels> labels) {
     public static final RowCounts NONE = new RowCounts(0, 0, 0, new TreeMap<>());
 
     /** What a column takes as JSON, beside its name. */
@@ -40,15 +41,20 @@ public record RowCounts(
     }
 
     public RowCounts(long rows, long unlabelled, long unknownLabels, SortedMap<String, Long> unknownValues) {
-        this(rows, unlabelled, unknownLabels, unknownValues, Optional.empty(), Optional.empty());
+        this(rows, unlabelled, unknownLabels, unknownValues, Optional.empty(), Optional.empty(), Optional.empty());
     }
 
     public RowCounts withDrifted(List<String> columns) {
-        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, Optional.of(columns), constantLoss);
+        return new RowCounts(
+                rows, unlabelled, unknownLabels, unknownValues, Optional.of(columns), constantLoss, labels);
     }
 
     public RowCounts withConstantLoss(Optional<ConstantLoss> loss) {
-        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, drifted, loss);
+        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, drifted, loss, labels);
+    }
+
+    public RowCounts withLabels(Optional<TrainedLabels> found) {
+        return new RowCounts(rows, unlabelled, unknownLabels, unknownValues, drifted, constantLoss, found);
     }
 
     public RowCounts plus(RowCounts other) {
@@ -66,7 +72,8 @@ public record RowCounts(
                 unknownLabels * oneIn,
                 Maps.transformValues(unknownValues, count -> count * oneIn),
                 drifted,
-                constantLoss);
+                constantLoss,
+                labels);
     }
 
     /** The rows that training cannot learn from. */
@@ -102,7 +109,7 @@ public record RowCounts(
                 kept.put(column.getKey(), column.getValue());
             }
         }
-        return new RowCounts(rows, unlabelled, unknownLabels, kept, drifted.map(_ -> named), constantLoss);
+        return new RowCounts(rows, unlabelled, unknownLabels, kept, drifted.map(_ -> named), constantLoss, labels);
     }
 
     private List<Map.Entry<String, Long>> worstFirst() {

@@ -19,12 +19,14 @@ import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.encoding.fit.InputGroups;
+import dev.weft.training.source.Drawings;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * A model's record in the catalog. With the store, it is all that a node needs to run the model's program.
@@ -40,6 +42,7 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
      * @param scanCoreSeconds what reading the source cost when the model was created, or 0 if that is not known. Only forecasts use it
      * @param firstSkippedShare the share of NULL labels when the model was created, if that is not the share among the fitted rows
      * @param sampledRows from which that share was estimated, or 0 if all rows were counted
+     * @param meaning is present after a refit. See {@link Model#meaning}
      */
     public record Inputs(
             FileRef encoding,
@@ -51,13 +54,24 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
             double scanCoreSeconds,
 
             @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Double> firstSkippedShare,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long sampledRows) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long sampledRows,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> meaning) {
         public Inputs {
             extra = Objects.requireNonNullElse(extra, ExtraInputs.NONE);
         }
 
         public Inputs(FileRef encoding, int featureWidth, int labelWidth, long rows, long skippedRows) {
-            this(encoding, featureWidth, labelWidth, rows, skippedRows, ExtraInputs.NONE, 0, Optional.empty(), 0);
+            this(
+                    encoding,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    ExtraInputs.NONE,
+                    0,
+                    Optional.empty(),
+                    0,
+                    Optional.empty());
         }
 
         /** These inputs with another encoding of the same widths. */
@@ -71,12 +85,30 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                     extra,
                     scanCoreSeconds,
                     firstSkippedShare,
-                    sampledRows);
+                    sampledRows,
+                    meaning);
         }
 
         /** These inputs in place of earlier ones. The rows of a refit may be those of a bad night, so they set no standard. */
         public Inputs refittedFrom(Inputs earlier) {
             return usuallySkipping(earlier.usualSkippedShare(), earlier.sampledRows);
+        }
+
+        /** These inputs of a refit, which has left every column of the earlier model as it was, or else may not have. */
+        public Inputs meaningAs(Optional<Model> earlier) {
+            String stamp = earlier.map(Model::meaning)
+                    .orElseGet(() -> UUID.randomUUID().toString());
+            return new Inputs(
+                    encoding,
+                    featureWidth,
+                    labelWidth,
+                    rows,
+                    skippedRows,
+                    extra,
+                    scanCoreSeconds,
+                    firstSkippedShare,
+                    sampledRows,
+                    Optional.of(stamp));
         }
 
         /** These inputs of a new model, whose jobs will also count the rows that a condition kept from the fit. */
@@ -95,7 +127,8 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                     extra,
                     scanCoreSeconds,
                     Optional.of(share),
-                    ofSample);
+                    ofSample,
+                    meaning);
         }
 
         public double usualSkippedShare() {
@@ -127,12 +160,19 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                             .flatMap(Encoding.Id::sample)
                             .filter(sample -> sample.oneIn() > 1)
                             .map(sample -> (encoding.rows() + encoding.skippedRows()) / sample.oneIn())
-                            .orElse(0L));
+                            .orElse(0L),
+                    Optional.empty());
         }
     }
 
     public ModelOptions options() {
         return definition.options();
+    }
+
+    /** Is equal for two definitions of a model if the later one has all columns of the earlier, and each means what it did. */
+    public String meaning() {
+        return inputs.meaning.orElseGet(
+                () -> Drawings.nameOf(definition.wholeSource().runAs("")));
     }
 
     /** @throws dev.weft.language.ProgramException if the program is wrong */

@@ -119,7 +119,7 @@ public final class Redefinition implements AutoCloseable {
      *
      * @param refitted gives any of the model's definitions the new query and encoding
      * @param validator finds the latest version's held-out rows, which the new one keeps. Tonight's may be corrupt
-     * @param drawsAgain whether those rows are to be drawn again, by the new definition, from the tables of the given recipe
+     * @param drawsAgain whether those rows are to be drawn again, by the new definition, from the tables on which they were
      */
     public Outcome refit(
             Refit refit,
@@ -127,7 +127,7 @@ public final class Redefinition implements AutoCloseable {
             FrozenQuery source,
             PredictionCheck.Drawn drawn,
             Validator validator,
-            Predicate<TrainingRecipe> drawsAgain,
+            boolean drawsAgain,
             UnaryOperator<Transaction.Builder> rider) {
         Version latest = latest();
         Model before = Versions.definedFor(snapshot(), seen, latest);
@@ -157,13 +157,12 @@ public final class Redefinition implements AutoCloseable {
                 rider);
     }
 
-    private Optional<FileRef> rowsDrawnAgain(
-            Version version, Model next, Validator validator, Predicate<TrainingRecipe> wanted) {
+    private Optional<FileRef> rowsDrawnAgain(Version version, Model next, Validator validator, boolean wanted) {
         try {
             return Optional.of(Versions.recipeOf(snapshot(), seen, version))
-                    .filter(_ -> !version.standing().refitted()
+                    .filter(_ -> wanted
+                            && !version.standing().refitted()
                             && next.options().validation().isPresent())
-                    .filter(wanted)
                     .map(judged -> validator.heldOutRows(judged.withModel(next), Optional.empty(), lease()));
         } catch (FeedException | EncodingException | LostSource | LostFileException _) {
             return Optional.empty();
@@ -220,7 +219,9 @@ public final class Redefinition implements AutoCloseable {
                 new Carryover(Optional.empty(), classes, Optional.empty(), Optional.empty()));
         return commit(
                 new Plan(
-                        version,
+                        classes.isEmpty()
+                                ? version
+                                : version.judged(standing -> standing.withClassSizes(Optional.empty())),
                         originOf(goingOn, version, Version.Origin.Kind.PROMOTED),
                         network,
                         recipe.source(),

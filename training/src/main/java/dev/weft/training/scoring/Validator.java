@@ -6,6 +6,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.source.Drawings;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
+import java.util.List;
 import java.util.Optional;
 
 /** Measures versions on the rows that training never sees. It runs on a gateway, and its sums are exact, so its results are the same on any nodes. */
@@ -61,6 +62,28 @@ public interface Validator {
 
     /** The loss on drawn rows of the one prediction that suits them best. */
     float lossOfBestConstant(Model model, FileRef rows);
+
+    /** The loss on drawn rows of a given prediction. */
+    default float lossOfConstant(Model model, FileRef rows, List<Float> prediction) {
+        return lossOfBestConstant(model, rows);
+    }
+
+    /** Whether drawn rows that have equal features differ in their labels, as separate observations do and duplicates do not. */
+    default boolean repeatsAreObservations(Model model, FileRef rows) {
+        return false;
+    }
+
+    /** The losses of two versions on the same rows, and the standard error of their difference. */
+    record Paired(float loss, float lossOfOther, double error) {}
+
+    /**
+     * Compares two versions on the held-out ids of some tables, which each reads through its own definition. That takes a scan for each.
+     * It is empty if they have no id, if a query fails on those tables, or if the two do not give the same ids the same labels.
+     */
+    default Optional<Paired> pairedById(
+            TrainingRecipe tables, Scorers.Subject one, Scorers.Subject other, Lease lease) {
+        return Optional.empty();
+    }
 
     /** The loss on drawn rows of the one prediction that best suits them and the others together. */
     float lossOfSharedConstant(Model model, FileRef rows, FileRef others);

@@ -147,7 +147,8 @@ public record LossHistory(List<Segment> segments, List<IterationLoss> recent) {
         return new LossHistory(sealed, List.of());
     }
 
-    private List<IterationLoss> between(long first, long last, Store store) {
+    /** @throws ModelException if some of these are lost */
+    public List<IterationLoss> between(long first, long last, Store store) {
         Stream<IterationLoss> sealed = segments.stream()
                 .filter(segment -> segment.lastIteration() >= first && segment.firstIteration() <= last)
                 .flatMap(segment -> segment.read(store).stream());

@@ -3,6 +3,7 @@ package dev.weft.training.version;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weft.training.encoding.ClassSizes;
 import dev.weft.training.encoding.RowCounts;
 import java.util.Optional;
 
@@ -17,6 +18,7 @@ import java.util.Optional;
  *     the version that was refitted, and cannot be drawn again
  * @param weights the fingerprint of its matrices without the optimizer's bookkeeping. Releases before format 4 recorded none
  * @param unmoved whether its job's iterations have moved none of those weights so far
+ * @param classSizes in its job's source, if it ended that job. Once the version is published, they count as usual
  */
 public record Standing(
         @JsonInclude(NON_DEFAULT) Optional<Flaw> flaw,
@@ -25,9 +27,10 @@ public record Standing(
         @JsonInclude(NON_DEFAULT) Optional<Float> unknownShare,
         @JsonInclude(NON_DEFAULT) boolean refitted,
         @JsonInclude(NON_DEFAULT) Optional<Long> weights,
-        @JsonInclude(NON_DEFAULT) boolean unmoved) {
+        @JsonInclude(NON_DEFAULT) boolean unmoved,
+        @JsonInclude(NON_DEFAULT) Optional<ClassSizes> classSizes) {
     public static final Standing NONE =
-            new Standing(Optional.empty(), 0, 0, Optional.empty(), false, Optional.empty(), false);
+            new Standing(Optional.empty(), 0, 0, Optional.empty(), false, Optional.empty(), false, Optional.empty());
 
     /** What keeps a version from being published, unless a person asks for that. */
     public enum Flaw {
@@ -52,7 +55,7 @@ public record Standing(
     }
 
     public Standing withFlaw(Optional<Flaw> other) {
-        return new Standing(other, unlabelledShare, decline, unknownShare, refitted, weights, unmoved);
+        return new Standing(other, unlabelledShare, decline, unknownShare, refitted, weights, unmoved, classSizes);
     }
 
     /** This standing after a check, whose outcome replaces that of any earlier one. */
@@ -69,19 +72,25 @@ public record Standing(
                 Optional.of((float) unknown),
                 refitted,
                 weights,
-                unmoved);
+                unmoved,
+                classSizes);
     }
 
     public Standing withDecline(float share) {
-        return new Standing(flaw, unlabelledShare, share, unknownShare, refitted, weights, unmoved);
+        return new Standing(flaw, unlabelledShare, share, unknownShare, refitted, weights, unmoved, classSizes);
+    }
+
+    public Standing withClassSizes(Optional<ClassSizes> sizes) {
+        return new Standing(flaw, unlabelledShare, decline, unknownShare, refitted, weights, unmoved, sizes);
     }
 
     public Standing afterRefit() {
-        return new Standing(flaw, unlabelledShare, decline, unknownShare, true, weights, unmoved);
+        return new Standing(flaw, unlabelledShare, decline, unknownShare, true, weights, unmoved, classSizes);
     }
 
     public Standing withWeights(Optional<Long> fingerprint, boolean asAtTheStart) {
-        return new Standing(flaw, unlabelledShare, decline, unknownShare, refitted, fingerprint, asAtTheStart);
+        return new Standing(
+                flaw, unlabelledShare, decline, unknownShare, refitted, fingerprint, asAtTheStart, classSizes);
     }
 
     /** The decline of a version that replaces this one, from the losses of both on the same rows. */

@@ -56,8 +56,16 @@ public record Version(
      *
      * @param rows a manifest of their files
      * @param loss of this version on them, if it has been scored
+     * @param lossOfAll on all held-out rows, if the model asks for that and the version ended a job
      */
-    public record HeldOut(FileRef rows, Optional<Float> loss) {}
+    public record HeldOut(
+            FileRef rows,
+            Optional<Float> loss,
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Float> lossOfAll) {
+        public HeldOut(FileRef rows, Optional<Float> loss) {
+            this(rows, loss, Optional.empty());
+        }
+    }
 
     /** The version whose content this one has. */
     public record Origin(String model, long version, Kind kind) {
@@ -152,7 +160,7 @@ public record Version(
     public Optional<Float> heldOutLoss() {
         return trend.filter(known -> known.checkedVersion() == number)
                 .map(HoldoutTrend::loss)
-                .or(() -> heldOut.flatMap(HeldOut::loss));
+                .or(() -> heldOut.flatMap(known -> known.lossOfAll().or(known::loss)));
     }
 
     /** The loss of the last check on held-out rows, whether it scored this version or an earlier one. */

@@ -118,6 +118,19 @@ final class AttachedSourcesTest {
     }
 
     @Test
+    void aRefitNoticesThatAViewHasChanged() {
+        sql.execute("CREATE TABLE writer.main.viewed AS " + ROWS.formatted(1, 300));
+        String view = "CREATE OR REPLACE VIEW shown AS SELECT %s AS x, late FROM ice.main.viewed";
+        sql.execute(view.formatted("x"));
+        sql.run("CREATE MODEL viewing WITH (label = 'late') AS TABLE shown");
+        sql.run(TRAIN.formatted("viewing"));
+        assertThat(sql.rows("ALTER MODEL viewing REFIT").getFirst()).contains(true);
+
+        sql.execute(view.formatted("-x"));
+        assertThat(sql.rows("ALTER MODEL viewing REFIT").getFirst().toString()).contains("false", "x: may be derived");
+    }
+
+    @Test
     void aJobFailsIfItsSnapshotOrOneOfItsFilesIsGone() throws IOException {
         String creation = "CREATE TABLE writer.main.brief AS " + ROWS.formatted(1, 300);
         sql.execute(creation);

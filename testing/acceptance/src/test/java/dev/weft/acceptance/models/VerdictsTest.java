@@ -326,8 +326,9 @@ final class VerdictsTest {
     @CsvSource(delimiter = '|', textBlock = """
         c.x FROM nights n JOIN lookalike c ON c.id = n.id | false
         -n.x AS x FROM nights n                           | false
-        n.x FROM clean n WHERE id > 300                   | true
-        n.x FROM nights n WHERE id > 300                  | true""")
+        n.x FROM clean n                                  | true
+            n.x FROM nights n LEFT JOIN clean c ON c.z > 1     | true
+            n.x FROM nights n WHERE id > 300                  | false""")
     void aViewThatHasComeToTakeAColumnFromElsewhereIsAChange(String rest, boolean published) {
         train("holdout = 0.3", "id, x, y");
         sql.execute("CREATE OR REPLACE VIEW features AS TABLE nights");
@@ -342,7 +343,6 @@ final class VerdictsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         c.x FROM clean c JOIN dated n ON n.id = c.id WHERE n.day = DATE '2026-01-0%d'                                    | 1
         c.x FROM clean c JOIN dated n ON n.id = c.id WHERE CAST(n.day AS varchar) = '2026-01-0%d'                        | 1
-        (SELECT avg(x) FROM dated WHERE id / 9 = n.id / 9 AND day < TIMESTAMP '2026-01-0%d 12:00') FROM nights n         | 1
         c.x FROM clean c JOIN nights n ON n.id = c.id WHERE n.id BETWEEN %1$d AND %1$d + 1000                            | 300""")
     void aWindowThatSlidesOverAJoinedTableChangesNothing(String rest, int step) {
         train("holdout = 0.3", "id, x, y");
@@ -365,6 +365,27 @@ final class VerdictsTest {
                 LEFT JOIN dated b ON b.id = n.id AND b.day = DATE '2026-01-02'""";
         sql.run(refit.formatted("a"));
         assertThat(row(sql, refit.formatted("b")).toString()).contains("f: starts afresh");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT id, sum(x) AS x, bool_or(y) AS y FROM items WHERE part = %s GROUP BY id                                               | 0          | 1
+            SELECT id, x, y FROM items WHERE part = %s                                                                                   | 0          | 1
+            SELECT id, sum(x) AS x, bool_or(y) AS y FROM items GROUP BY id, part / %s                                                    | 1          | 2
+            SELECT id, x, y FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY part %s) AS n FROM items) WHERE n = 1            | ASC        | DESC
+            SELECT id, r.x, y FROM nights JOIN (SELECT id, sum(x) AS x FROM items WHERE day >= DATE '%s' GROUP BY id) r USING (id)       | 2026-01-02 | 2026-01-01
+            SELECT id, (SELECT sum(x) FROM items WHERE id = n.id AND day < DATE '%s') AS x, y FROM nights n                              | 2026-01-02 | 2026-01-03
+            SELECT id, x, y FROM items WHERE part = IF(id = 7, %s, 0)                                                                    | 0          | 1""")
+    void aColumnThatIsMadeOfOtherRowsIsAChange(String query, String was, String now) {
+        train("holdout = 0.3", "id, x, y");
+        sql.execute("""
+                CREATE TABLE IF NOT EXISTS items AS SELECT id, part, IF(part = 0, x, z) AS x, y, date_add('day', part, DATE '2026-01-01') AS day
+                FROM clean, (VALUES 0, 1) t(part)""");
+        sql.run("ALTER MODEL judged REFIT AS " + query.formatted(was));
+        sql.execute("ALTER MODEL judged PUBLISH");
+        Map<String, Object> refit = row(sql, "ALTER MODEL judged REFIT AS " + query.formatted(now));
+        assertThat(refit).containsEntry("published", false);
+        assertThat(refit.toString()).containsPattern("x: (may be derived|starts afresh)");
     }
 
     private static void createDated() {

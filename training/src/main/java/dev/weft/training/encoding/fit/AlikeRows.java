@@ -10,6 +10,7 @@ import dev.weft.training.encoding.RowPage;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -46,14 +47,16 @@ public final class AlikeRows {
     private TreeMap<Long, Alike> sets = new TreeMap<>();
 
     void add(RowPage page, ColumnRoles roles) {
+        add(page, roles.features(), roles.label(), row -> !roles.isWeightless(page, row));
+    }
+
+    /** Adds those rows that count and have a label. The features and the label go by their positions. */
+    public void add(RowPage page, int[] features, int label, IntPredicate counts) {
         long[] hashes = RowHashes.ofEach(new RowPage(
-                page.size(),
-                Arrays.stream(roles.features()).mapToObj(page::column).toList()));
-        Cells labels = page.column(roles.label());
+                page.size(), Arrays.stream(features).mapToObj(page::column).toList()));
+        Cells labels = page.column(label);
         for (int row = 0; row < page.size(); row++) {
-            if ((sets.size() < SETS_MAX || hashes[row] <= sets.lastKey())
-                    && !labels.isNull(row)
-                    && !roles.isWeightless(page, row)) {
+            if ((sets.size() < SETS_MAX || hashes[row] <= sets.lastKey()) && !labels.isNull(row) && counts.test(row)) {
                 add(hashes[row], new Alike(1, labels.hash(row), labels.hash(row)));
             }
         }
@@ -93,7 +96,7 @@ public final class AlikeRows {
     }
 
     /** Whether rows with equal features disagree on the label about as often as any rows do. Duplicates never disagree. */
-    private boolean labelsVary() {
+    public boolean labelsVary() {
         long[] agreed = sets.values().stream()
                 .filter(Alike::agree)
                 .mapToLong(Alike::leastLabel)

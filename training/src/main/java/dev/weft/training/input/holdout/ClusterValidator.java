@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Json;
@@ -22,6 +23,7 @@ import dev.weft.store.LostFileException;
 import dev.weft.store.Manifest;
 import dev.weft.store.Store;
 import dev.weft.store.UnreadableFileException;
+import dev.weft.training.encoding.Cells;
 import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.EncodingException;
@@ -29,7 +31,9 @@ import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.StoredRows;
 import dev.weft.training.encoding.exact.ExactSum;
+import dev.weft.training.encoding.fit.AlikeRows;
 import dev.weft.training.input.FeedException;
+import dev.weft.training.input.LostSource;
 import dev.weft.training.input.scan.LowestRows;
 import dev.weft.training.input.scan.Pass;
 import dev.weft.training.input.scan.ScanRunner;
@@ -66,7 +70,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -202,19 +208,84 @@ public final class ClusterValidator implements Validator {
 
     @Override
     public FileRef heldOutRows(TrainingRecipe recipe, Optional<Version.HeldOut> drawn, Lease lease) {
-        return drawn.map(Version.HeldOut::rows).filter(this::isAtHand).orElseGet(() -> {
-            KeptHeldOut kept = KeptHeldOut.of(store, drawings, recipe.feedSpec(store));
-            String name = kept.name();
-            return scans.alone(
-                    name,
-                    () -> Optional.ofNullable(drawings.all().get(name))
-                            .filter(this::isAtHand)
-                            .orElseGet(() -> {
-                                FileRef rows = ProgressWatch.asOneTry(() -> draw(recipe, kept, lease));
-                                drawings.keep(name, rows, lease, name + "/");
-                                return rows;
-                            }));
+        return drawn.map(Version.HeldOut::rows)
+                .filter(this::isAtHand)
+                .orElseGet(() -> keptOrDrawn(recipe, KeptHeldOut.of(store, drawings, recipe.feedSpec(store)), lease));
+    }
+
+    private FileRef keptOrDrawn(TrainingRecipe recipe, KeptHeldOut kept, Lease lease) {
+        String name = kept.name();
+        return scans.alone(
+                name,
+                () -> Optional.ofNullable(drawings.all().get(name))
+                        .filter(this::isAtHand)
+                        .orElseGet(() -> {
+                            FileRef rows = ProgressWatch.asOneTry(() -> draw(recipe, kept, lease));
+                            drawings.keep(name, rows, lease, name + "/");
+                            return rows;
+                        }));
+    }
+
+    @Override
+    public Optional<Paired> pairedById(TrainingRecipe tables, Scorers.Subject one, Scorers.Subject other, Lease lease) {
+        if (one.model().options().id().isEmpty() || other.model().options().id().isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            return lossesById(tables, one, one.model(), lease)
+                    .pairedWith(lossesById(tables, other, one.model(), lease));
+        } catch (FeedException | EncodingException | LostSource | LostFileException e) {
+            LOG.warn(
+                    "Two versions of model '%s' cannot be compared: %s",
+                    one.model().name(), e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** @param judge says how many ids are drawn, and what their labels and weights are */
+    private LossesById lossesById(TrainingRecipe tables, Scorers.Subject subject, Model judge, Lease lease) {
+        TrainingRecipe recipe = tables.withModel(subject.model());
+        Encoding encoding = subject.model().encoding(store).rankedById();
+        int wanted =
+                tables.withModel(judge).feedSpec(store).heldOut().orElseThrow().rows();
+        FileRef rows =
+                keptOrDrawn(recipe, KeptHeldOut.of(store, drawings, heldOutSource(recipe), encoding, wanted), lease);
+        double[] losses = losses(subject, rows, labelsOf(subject.model(), rows), List.of());
+        Manifest manifest = store.readManifest(rows);
+        Contents contents = Contents.of(manifest);
+        var labels = new WeightedLabels(judge.encoding(store), contents.columns, contents.drawnBy);
+        int idColumn = SourceColumn.positionOf(encoding.id().orElseThrow().column(), contents.columns);
+        var byId = new LossesById();
+        var next = new AtomicInteger();
+        forEachFile(manifest, stored -> {
+            Cells ids = stored.page().column(idColumn);
+            for (int row = 0; row < stored.page().size(); row++) {
+                double loss = losses[next.getAndIncrement()];
+                if (!ids.isNull(row)) {
+                    byId.add(
+                            ids.hash(row),
+                            stored.copies()[row],
+                            labels.label(stored, row),
+                            labels.weight(stored, row),
+                            loss);
+                }
+            }
         });
+        return byId;
+    }
+
+    @Override
+    public boolean repeatsAreObservations(Model model, FileRef rows) {
+        Manifest manifest = store.readManifest(rows);
+        List<SourceColumn> columns = Contents.of(manifest).columns;
+        Encoding encoding = model.encoding(store);
+        int[] features = encoding.features().stream()
+                .mapToInt(feature -> SourceColumn.positionOf(feature.column(), columns))
+                .toArray();
+        int label = SourceColumn.positionOf(encoding.target().orElseThrow().column(), columns);
+        var alike = new AlikeRows();
+        forEachFile(manifest, stored -> alike.add(stored.page(), features, label, _ -> true));
+        return alike.labelsVary();
     }
 
     private boolean isAtHand(FileRef rows) {
@@ -359,6 +430,11 @@ public final class ClusterValidator implements Validator {
     }
 
     @Override
+    public float lossOfConstant(Model model, FileRef rows, List<Float> prediction) {
+        return (float) bestConstant(model, List.of(rows)).lossOf(Doubles.toArray(prediction));
+    }
+
+    @Override
     public float lossOfSharedConstant(Model model, FileRef rows, FileRef others) {
         return (float) bestConstant(model, List.of(rows, others)).lossOn(bestConstant(model, List.of(rows)));
     }
@@ -389,20 +465,25 @@ public final class ClusterValidator implements Validator {
         var digests = new RowDigests.Builder(contents.columns);
         DoubleStream.Builder values = DoubleStream.builder();
         DoubleStream.Builder weights = DoubleStream.builder();
+        forEachFile(manifest, stored -> {
+            digests.add(stored.page());
+            for (int row = 0; row < stored.page().size(); row++) {
+                values.add(labels.label(stored, row));
+                weights.add(labels.weight(stored, row));
+            }
+        });
+        return new Labels(
+                digests.build(), values.build().toArray(), weights.build().toArray());
+    }
+
+    /** Hands over the files of drawn rows, in order. */
+    private void forEachFile(Manifest manifest, Consumer<StoredRows> reader) {
+        List<SourceColumn> columns = Contents.of(manifest).columns;
         for (List<FileRef> files : Lists.partition(manifest.children(), FILES_READ_AT_ONCE)) {
             Map<FileRef, byte[]> read = new ConcurrentHashMap<>();
             FanOut.run(files, file -> read.put(file, store.readAll(file)));
-            for (FileRef file : files) {
-                StoredRows stored = StoredRows.read(contents.columns, Objects.requireNonNull(read.get(file)));
-                digests.add(stored.page());
-                for (int row = 0; row < stored.page().size(); row++) {
-                    values.add(labels.label(stored, row));
-                    weights.add(labels.weight(stored, row));
-                }
-            }
+            files.forEach(file -> reader.accept(StoredRows.read(columns, Objects.requireNonNull(read.get(file)))));
         }
-        return new Labels(
-                digests.build(), values.build().toArray(), weights.build().toArray());
     }
 
     private List<ScoringNodes.Piece> score(ScoringNodes.Order order) {

@@ -22,6 +22,7 @@ final class CopyCounter {
     private long strays;
     private long heldOutStrays;
     private long strayRecords;
+    private long heldOutCopies;
 
     /** @param draw whose sample of held-out rows, if it takes one, knows the classes' sizes */
     CopyCounter(SourceScan.Draw draw, StrayRows.Sizing sizing) {
@@ -50,6 +51,7 @@ final class CopyCounter {
             long counted = rules.trainedIfTogether(lot, row.copies());
             if (trained != counted) {
                 divided = true;
+                heldOutCopies += trained > 0 ? row.copies() - trained : 0;
                 correction.addRows(lot, portions, trained - counted, counted - trained);
             }
             heldOutStray |= draw.heldOut().orElse(null) instanceof SourceScan.Hold hold
@@ -101,6 +103,6 @@ final class CopyCounter {
     /** @param records about how many the bucket has, of which the filter takes some for strays by mistake */
     Tally tally(long records) {
         long mistaken = (long) (records * filter.errorRate());
-        return new Tally(repeated, touching, strays, heldOutStrays, strayRecords + mistaken, correction);
+        return new Tally(repeated, touching, strays, heldOutStrays, strayRecords + mistaken, heldOutCopies, correction);
     }
 }

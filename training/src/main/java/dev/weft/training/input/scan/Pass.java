@@ -2,8 +2,11 @@ package dev.weft.training.input.scan;
 
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
+import dev.weft.training.encoding.ClassSizes;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.Holdout;
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.TrainedLabels;
 import dev.weft.training.input.order.IdRange;
 import dev.weft.training.source.FrozenQuery;
 import io.airlift.log.Logger;
@@ -170,6 +173,25 @@ public final class Pass implements AutoCloseable {
             result.counts().add(tally.correction());
         }
         return tally.repeated() == 0;
+    }
+
+    /** Is known once the copies have been counted, if the model has a label. */
+    public Optional<TrainedLabels> labels() {
+        DrawCounts counts = result.counts();
+        boolean keepsCopies =
+                draw.encoding().holdout().filter(split -> split.together() > 0).isPresent();
+        return draw.encoding()
+                .target()
+                .map(target -> new TrainedLabels(
+                        Optional.of(ClassSizes.of(counts.rows()))
+                                .filter(_ -> target instanceof PredictionTarget.Classes),
+                        result.labels().bestPrediction(target),
+                        keepsCopies
+                                ? (float) tally.divided()
+                                        / Math.max(
+                                                1,
+                                                Arrays.stream(counts.heldOut()).sum())
+                                : 0));
     }
 
     /**

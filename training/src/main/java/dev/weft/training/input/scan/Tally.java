@@ -7,12 +7,19 @@ package dev.weft.training.input.scan;
  * @param touching how many of those have an example in a window
  * @param strays how many are {@link StrayRows} as examples, and {@code heldOutStrays} as held-out rows
  * @param strayRecords about how many records a scan would make of the rows that it takes for strays
+ * @param divided how many held-out rows have a copy that is trained on
  * @param correction what must be added to the draw's counts
  */
 public record Tally(
-        long repeated, long touching, long strays, long heldOutStrays, long strayRecords, DrawCounts correction) {
+        long repeated,
+        long touching,
+        long strays,
+        long heldOutStrays,
+        long strayRecords,
+        long divided,
+        DrawCounts correction) {
     static Tally none(SourceScan.Draw draw) {
-        return new Tally(0, 0, 0, 0, 0, DrawCounts.none(draw));
+        return new Tally(0, 0, 0, 0, 0, 0, DrawCounts.none(draw));
     }
 
     /** This one must not be used afterwards. */
@@ -24,6 +31,7 @@ public record Tally(
                 strays + other.strays,
                 heldOutStrays + other.heldOutStrays,
                 strayRecords + other.strayRecords,
+                divided + other.divided,
                 correction);
     }
 }

@@ -28,14 +28,18 @@ public record KeptHeldOut(
         Store store, Drawings drawings, FrozenQuery source, Encoding encoding, SourceScan.Hold hold, String name) {
     public static KeptHeldOut of(Store store, Drawings drawings, FeedSpec spec) {
         HeldOutSample sample = spec.heldOut().orElseThrow();
-        FrozenQuery source = spec.source().running(sample.source());
+        return of(store, drawings, spec.source().running(sample.source()), spec.encoding(), sample.rows());
+    }
+
+    /** @param source the query among whose rows the held-out ones are */
+    public static KeptHeldOut of(Store store, Drawings drawings, FrozenQuery source, Encoding encoding, int rows) {
         return new KeptHeldOut(
                 store,
                 drawings,
                 source,
-                spec.encoding(),
-                SourceScan.Hold.of(spec.encoding(), sample.rows()),
-                "held-out/" + Drawings.nameOf(source, spec.encoding(), sample.rows()));
+                encoding,
+                SourceScan.Hold.of(encoding, rows),
+                "held-out/" + Drawings.nameOf(source, encoding, rows));
     }
 
     private String nameOfDrawn() {

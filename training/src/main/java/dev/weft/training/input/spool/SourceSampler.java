@@ -223,6 +223,7 @@ final class SourceSampler {
             if (pass.counted().isPresent()) {
                 counts = Optional.of(result.findings()
                         .ofWholeSource(spec.encoding(), pass.counted().get())
+                        .withLabels(pass.labels())
                         .withConstantLoss(spec.encoding()
                                 .target()
                                 .flatMap(target -> result.labels()

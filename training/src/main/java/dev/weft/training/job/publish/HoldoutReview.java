@@ -6,6 +6,8 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.EncodingException;
+import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.encoding.TrainedLabels;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.job.records.HoldoutVerdict;
 import dev.weft.training.job.records.Job;
@@ -20,7 +22,10 @@ import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
 import io.airlift.log.Logger;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -28,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * Judges one job's result on held-out rows, at a pinned snapshot. It restores the best version after an early stop, and compares the
- * result with a constant and with the published version.
+ * result with a constant and with the published version, each of which reads the rows through its own definition. See journal/measuring-a-night.md.
  */
 final class HoldoutReview {
     static final String NOT_SCORED = "The held-out rows could not be scored; the gateway's log says why";
@@ -64,6 +69,9 @@ final class HoldoutReview {
     private final Model model;
     private final Version latest;
     private final Lease lease;
+
+    /** A scan is made once. */
+    private final Map<List<?>, Float> lossesOfAllRows = new HashMap<>();
 
     HoldoutReview(Store store, Validator validator, Snapshot snapshot, Job job, Version latest, Lease lease) {
         this.store = store;
@@ -107,11 +115,10 @@ final class HoldoutReview {
         Optional<Version> published = Versions.published(snapshot, model).filter(version -> !version.isUntrained());
         for (Version rival :
                 Stream.concat(own.stream(), published.stream()).distinct().toList()) {
-            Optional<Losses> losses = DamageProbe.whatIsLost(rival, store).isPresent()
-                    ? againstRecordOf(rival, result)
-                    : Optional.of(lossesTonight(result, rival, tonight));
+            boolean lost = DamageProbe.whatIsLost(rival, store).isPresent();
+            Optional<Losses> losses = lost ? againstRecordOf(rival, result) : lossesTonight(result, rival, tonight);
             if (losses.isEmpty()) {
-                return nothingToCompareWith(rival, result);
+                return lost ? nothingToCompareWith(rival, result) : withheld(result, incomparable(result, rival));
             }
             float loss = losses.get().ofResult;
             float toBeat = losses.get().ofRival;
@@ -135,10 +142,11 @@ final class HoldoutReview {
             Optional<Version.HeldOut> drawn = latest.heldOut().filter(_ -> job.hasMade(latest));
             FileRef tonight = validator.heldOutRows(recipe, drawn, lease);
             float loss = loss(result, tonight);
+            Optional<Float> ofAll = scansForEachCheck() ? Optional.of(lossOfAllRows(recipe, result)) : Optional.empty();
             result = result.measured(
                     result.smoothedLoss(),
                     result.trend(),
-                    Optional.of(new Version.HeldOut(tonight, Optional.of(loss))));
+                    Optional.of(new Version.HeldOut(tonight, Optional.of(loss), ofAll)));
             return judge(result, tonight, loss);
         } catch (FeedException | EncodingException | ModelException e) {
             // The message can quote the source, which not everyone who sees the job may read.
@@ -172,12 +180,45 @@ final class HoldoutReview {
             return withheld(
                     flawed(result), "The held-out loss of version %d is NaN or infinite".formatted(result.number()));
         }
-        float ofConstant = validator.lossOfBestConstant(model, tonight);
-        boolean hasLearned = loss < ofConstant;
-        HoldoutVerdict compared = compareWithPublished(hasLearned ? result : flawed(result), tonight);
-        return hasLearned || compared.objection().isPresent()
-                ? compared
-                : withheld(flawed(result), noBetterThanAConstant(result, loss, ofConstant));
+        float ofConstant = lossOfConstant(tonight);
+        Optional<String> unlearned = loss < ofConstant
+                ? toDividedCopies(result, tonight, loss / ofConstant)
+                : Optional.of(noBetterThanAConstant(result, loss, ofConstant));
+        HoldoutVerdict compared = compareWithPublished(unlearned.isEmpty() ? result : flawed(result), tonight);
+        if (compared.objection().isPresent()) {
+            return compared;
+        }
+        return unlearned
+                .map(reason -> withheld(flawed(result), reason))
+                .or(() -> new TrainingReview(store, validator, snapshot, job)
+                        .toLostClass(result)
+                        .map(reason -> withheld(result, reason)))
+                .orElse(compared);
+    }
+
+    /** Rows that a condition holds out may be unlike the others, and a constant that is fitted to them knows what no model can. */
+    private float lossOfConstant(FileRef tonight) {
+        return job.counts()
+                .flatMap(RowCounts::labels)
+                .map(TrainedLabels::constant)
+                .filter(constant -> !constant.isEmpty()
+                        && model.options().quantile() == 0
+                        && model.definition().markedSource().isPresent())
+                .map(constant -> validator.lossOfConstant(model, tonight, constant))
+                .orElseGet(() -> validator.lossOfBestConstant(model, tonight));
+    }
+
+    /** A model can learn by heart the held-out rows whose copies it trains on, so it must gain more over a constant than those could give it. */
+    private Optional<String> toDividedCopies(Version result, FileRef tonight, float shareOfAConstant) {
+        return job.counts()
+                .flatMap(RowCounts::labels)
+                .map(TrainedLabels::dividedShare)
+                .filter(divided -> shareOfAConstant >= 1 - divided && !validator.repeatsAreObservations(model, tonight))
+                .map(divided -> String.format(
+                        Locale.ROOT,
+                        "%.0f%% of the held-out rows have copies that were trained on, and only those may make version %d better than a constant; remove the duplicates, or create the model with an id",
+                        100 * divided,
+                        result.number()));
     }
 
     private static Version flawed(Version version) {
@@ -219,13 +260,19 @@ final class HoldoutReview {
                                     "the held-out rows kept with the published version, whose weights are lost")))
                     .orElseGet(() -> nothingToCompareWith(published, result));
         }
-        Losses losses = lossesTonight(result, published, tonight);
-        return concluded(
-                result,
-                published,
-                losses,
-                compare(result, published, losses, "tonight's held-out rows")
-                        .or(() -> compareOnEarlierRows(result, published, losses.ofRival)));
+        return lossesTonight(result, published, tonight)
+                .map(losses -> concluded(
+                        result,
+                        published,
+                        losses,
+                        compare(result, published, losses, "tonight's held-out rows")
+                                .or(() -> compareOnEarlierRows(result, published, losses.ofRival))))
+                .orElseGet(() -> withheld(result, incomparable(result, published)));
+    }
+
+    private static String incomparable(Version result, Version rival) {
+        return "Version %d cannot be compared with version %d, which has another definition: that takes an id, the same labels, and tables on which both queries run; look at it, and PUBLISH it"
+                .formatted(result.number(), rival.number());
     }
 
     /** A lost version cannot be scored, but it has recorded its loss on the rows kept with it, unless that was measured otherwise. */
@@ -233,6 +280,7 @@ final class HoldoutReview {
         TrainingRecipe earlier = Versions.recipeOf(snapshot, model, lost);
         var weights = model.options().classWeights();
         boolean measuredAlike = !lost.standing().refitted()
+                && meansTheSame(lost)
                 && weights.equals(earlier.model().options().classWeights())
                 && (weights.isEmpty() || earlier.source().isOfThisRelease());
         return lost.heldOut()
@@ -268,6 +316,9 @@ final class HoldoutReview {
     private Optional<String> compareOnEarlierRows(Version result, Version published, float publishedTonight) {
         String which = "the held-out rows kept with the published version";
         TrainingRecipe earlier = Versions.recipeOf(snapshot, model, published);
+        if (!meansTheSame(published)) {
+            return compareOnEarlierTables(result, published, earlier);
+        }
         if (scansAllRows()
                 && !published.standing().refitted()
                 && earlier.source().hasSameTablesAs(recipe.source())) {
@@ -291,10 +342,42 @@ final class HoldoutReview {
         Supplier<Double> error =
                 () -> dataHasChanged(result, published, kept.get()) ? 0 : error(result, published, kept.get());
         return compare(result, published, new Losses(resultThen, publishedThen, error), which)
-                .filter(_ -> feedsResult(kept.get(), published)
+                .filter(_ -> !validator.lackFeaturesOf(model, kept.get())
                         || !doesAsWellTonight(publishedThen, publishedTonight, result)
                         || labelsHaveShifted(kept.get(), result)
-                        || !(derivesOtherwise(definedFor(published)) || lackExplains(resultThen, kept.get(), result)));
+                        || !lackExplains(resultThen, kept.get(), result));
+    }
+
+    /** The result cannot read the kept rows, which another definition has made, so it reads the tables that those came from. */
+    private Optional<String> compareOnEarlierTables(Version result, Version published, TrainingRecipe earlier) {
+        boolean refitted = published.standing().refitted();
+        if (!refitted && earlier.source().hasSameTablesAs(recipe.source())) {
+            return Optional.empty();
+        }
+        // Under an equal query it is a view or a type that has changed, and those tables still have the old one.
+        Optional<Losses> losses = refitted
+                        || definedFor(published)
+                                .definition()
+                                .wholeSource()
+                                .equals(model.definition().wholeSource())
+                ? Optional.empty()
+                : lossesById(earlier, result, published);
+        return losses.isPresent()
+                ? compare(result, published, losses.get(), "the held-out rows kept with the published version")
+                : Optional.of(incomparable(result, published)).filter(_ -> !findsRowsUnchanged(published, earlier));
+    }
+
+    /** Whether the published version, by its own definition, has about the loss tonight that it has on its kept rows. */
+    private boolean findsRowsUnchanged(Version published, TrainingRecipe earlier) {
+        Model then = definedFor(published);
+        return validator
+                .rowsKeptWith(published, earlier, lease)
+                .filter(kept -> {
+                    FileRef tonight = validator.heldOutRows(recipe.withModel(then), Optional.empty(), lease);
+                    return Math.abs(loss(published, tonight) / loss(published, kept) - 1)
+                            <= model.options().publishing().margin();
+                })
+                .isPresent();
     }
 
     /**
@@ -327,11 +410,6 @@ final class HoldoutReview {
                 > validator.lossOfBestConstant(model, earlierRows) * (1 + LABELS_DIFFER_BY);
     }
 
-    /** Rows from before a refit may lack what the result has learned to rely on, so that it does badly on them however good it is. */
-    private boolean feedsResult(FileRef earlierRows, Version published) {
-        return !validator.lackFeaturesOf(model, earlierRows) && !derivesOtherwise(definedFor(published));
-    }
-
     /** Tonight's rows are sound if the published version, which has learned nothing from tonight, predicts them as it did its own. */
     private boolean doesAsWellTonight(float then, float tonight, Version result) {
         return Math.abs(tonight - then) <= then * SAMPLES_DIFFER_BY
@@ -340,15 +418,31 @@ final class HoldoutReview {
                                 model, result.heldOut().orElseThrow().rows());
     }
 
-    private Losses lossesTonight(Version result, Version rival, FileRef tonight) {
-        float onTheSame = lossTonight(rival, tonight);
-        float ofRival = lossOfRival(rival, onTheSame);
-        Supplier<Double> error =
-                () -> scansAllRows() ? errorOnAllRows(recipe, result, rival) : error(result, rival, tonight);
-        return new Losses(
+    /** Is empty if the two cannot be compared. */
+    private Optional<Losses> lossesTonight(Version result, Version rival, FileRef tonight) {
+        if (!meansTheSame(rival) || validator.lackFeaturesOf(definedFor(rival), tonight)) {
+            return lossesById(recipe, result, rival);
+        }
+        return Optional.of(new Losses(
                 lossTonight(result, tonight),
-                ofRival,
-                ofRival == onTheSame ? Suppliers.memoize(error::get) : () -> 0.0);
+                lossTonight(rival, tonight),
+                Suppliers.memoize(
+                        () -> scansAllRows() ? errorOnAllRows(recipe, result, rival) : error(result, rival, tonight))));
+    }
+
+    /** Whether an earlier version can read the rows that the model's definition makes. */
+    private boolean meansTheSame(Version rival) {
+        return definedFor(rival).meaning().equals(model.meaning());
+    }
+
+    private Optional<Losses> lossesById(TrainingRecipe tables, Version result, Version rival) {
+        return validator
+                .pairedById(
+                        tables,
+                        new Scorers.Subject(model, result),
+                        new Scorers.Subject(definedFor(rival), rival),
+                        lease)
+                .map(paired -> new Losses(paired.loss(), paired.lossOfOther(), paired::error));
     }
 
     private double error(Version result, Version rival, FileRef rows) {
@@ -361,33 +455,17 @@ final class HoldoutReview {
                 ofTheRows.withModel(definedFor(result)), result, new Scorers.Subject(definedFor(rival), rival));
     }
 
-    /** Tonight's rows have passed the model's TRANSFORM. Where they mislead a version that has another, that gets a sample of its own. */
-    private float lossOfRival(Version rival, float loss) {
-        if (!derivesOtherwise(definedFor(rival))) {
-            return loss;
-        }
-        try {
-            float onItsOwn =
-                    loss(rival, validator.heldOutRows(recipe.withModel(definedFor(rival)), Optional.empty(), lease));
-            return loss > onItsOwn * (1 + SAMPLES_DIFFER_BY) ? onItsOwn : loss;
-        } catch (FeedException | EncodingException _) {
-            // Its TRANSFORM no longer suits the tables, which may be why it was replaced.
-            return loss;
-        }
-    }
-
-    private boolean derivesOtherwise(Model other) {
-        return other.definition().source().equals(model.definition().source())
-                && !other.definition().transform().equals(model.definition().transform());
-    }
-
     private float lossTonight(Version version, FileRef tonight) {
         return scansAllRows() ? lossOfAllRows(recipe, version) : loss(version, tonight);
     }
 
+    private boolean scansForEachCheck() {
+        return model.options().validation().orElseThrow().scansForEachCheck();
+    }
+
     /** A published version of another encoding may have another query, and so is compared on the drawn rows. */
     private boolean scansAllRows() {
-        return model.options().validation().orElseThrow().scansForEachCheck()
+        return scansForEachCheck()
                 && Versions.published(snapshot, model).stream()
                         .allMatch(published -> definedFor(published)
                                 .inputs()
@@ -438,7 +516,9 @@ final class HoldoutReview {
     }
 
     private float lossOfAllRows(TrainingRecipe ofTheRows, Version version) {
-        return validator.lossOfAllHeldOutRows(ofTheRows.withModel(definedFor(version)), version);
+        return lossesOfAllRows.computeIfAbsent(
+                List.of(ofTheRows.source(), version.number()),
+                _ -> validator.lossOfAllHeldOutRows(ofTheRows.withModel(definedFor(version)), version));
     }
 
     private Model definedFor(Version version) {

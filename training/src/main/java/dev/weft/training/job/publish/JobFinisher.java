@@ -22,7 +22,7 @@ import java.util.Optional;
 
 /**
  * Records the end of a job, whose result is published only if it can be read. If the model has a holdout, the result must also
- * pass a {@link HoldoutReview}, and otherwise a {@link ConstancyReview}. It remembers nothing, so a new leader comes to the same verdict.
+ * pass a {@link HoldoutReview}, and otherwise a {@link TrainingReview}. It remembers nothing, so a new leader comes to the same verdict.
  */
 public record JobFinisher(ClusterNode cluster, Store store, Validator validator) {
     private static final String OUT_OF_REACH =
@@ -64,7 +64,8 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
             if (loss.isPresent() && mayComputeAgain(current)) {
                 return Outcome.RESULT_LOST;
             }
-            Optional<String> objection = loss.or(() -> new ConstancyReview(validator).objection(snapshot, current));
+            Optional<String> objection =
+                    loss.or(() -> new TrainingReview(store, validator, snapshot, current).objection());
             return commit(Jobs.end(
                     Transaction.on(snapshot),
                     run,

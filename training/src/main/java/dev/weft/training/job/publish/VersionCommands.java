@@ -35,8 +35,8 @@ public record VersionCommands(ClusterNode cluster, Store store) {
         restore(wanted, selector, (recipe, _) -> recipe);
     }
 
-    /** Does the same, with a change to the old version's recipe that leaves its predictions as they are. */
-    public void restore(
+    /** Does the same, with a change to the old version's recipe that leaves its predictions as they are. It returns the new number. */
+    public long restore(
             ModelRef wanted, VersionSelector selector, BiFunction<TrainingRecipe, Lease, TrainingRecipe> adapted) {
         try (PinnedSnapshot pin = store.pin()) {
             Model model = wanted.get(pin.snapshot());
@@ -67,6 +67,7 @@ public record VersionCommands(ClusterNode cluster, Store store) {
                             restored.asOf(Instant.now()));
                     return open.lease().guardAndEnd(pin.guard(change)).build();
                 });
+                return restored.number();
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.weft.training.job.records;
 
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.encoding.TrainedLabels;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelOptions;
 import dev.weft.training.version.PartWriter;
@@ -22,7 +23,11 @@ record Judgement(Optional<Version> result, Optional<String> objection) {
         Optional<Version> result = verdict.result()
                 .or(() -> Versions.latest(snapshot, model))
                 .filter(job::hasMade)
-                .map(version -> counted(version.endingJob(), job.counts()));
+                .map(version -> counted(version.endingJob(), job.counts()))
+                .map(version -> version.judged(standing -> standing.withClassSizes(job.counts()
+                        .flatMap(RowCounts::labels)
+                        .flatMap(TrainedLabels::classes)
+                        .or(standing::classSizes))));
         Optional<String> objection = error.map(_ -> "The job failed")
                 .or(() -> result.isEmpty()
                         ? Optional.of("The job made no version"

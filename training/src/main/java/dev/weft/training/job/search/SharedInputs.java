@@ -22,6 +22,7 @@ import dev.weft.training.source.FeedSpec;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
@@ -161,6 +162,16 @@ final class SharedInputs implements AutoCloseable {
         @Override
         public float lossOfBestConstant(Model model, FileRef drawn) {
             return validator.lossOfBestConstant(model, drawn);
+        }
+
+        @Override
+        public float lossOfConstant(Model model, FileRef drawn, List<Float> prediction) {
+            return validator.lossOfConstant(model, drawn, prediction);
+        }
+
+        @Override
+        public boolean repeatsAreObservations(Model model, FileRef drawn) {
+            return validator.repeatsAreObservations(model, drawn);
         }
 
         @Override

@@ -31,9 +31,13 @@ public final class BestConstant {
 
     /** The same for other rows, with the prediction that suits these best. */
     public double lossOn(BestConstant other) {
-        double[] prediction = bestFor(shares());
-        double loss = other.total.value() > 0 ? 0 : Double.NaN;
-        for (Map.Entry<Double, Double> share : other.shares().entrySet()) {
+        return other.lossOf(bestFor(shares()));
+    }
+
+    /** The same for these rows, with a given prediction. */
+    public double lossOf(double[] prediction) {
+        double loss = total.value() > 0 ? 0 : Double.NaN;
+        for (Map.Entry<Double, Double> share : shares().entrySet()) {
             loss += share.getValue() * Metrics.lossOf(target, quantile, share.getKey(), prediction);
         }
         return loss;

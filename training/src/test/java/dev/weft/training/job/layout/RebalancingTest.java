@@ -96,7 +96,8 @@ final class RebalancingTest {
                             List.of()),
                     0,
                     Optional.empty(),
-                    0));
+                    0,
+                    Optional.empty()));
 
     private static final Job JOB = jobOn(0);
 

@@ -67,7 +67,8 @@ final class JobFinisherTest {
                     "id",
                     Instant.EPOCH,
                     ModelDefinition.of(Map.of("label", "y"), QUERY, Optional.empty()),
-                    new Model.Inputs(manifest, 1, 2, 10, 0, ExtraInputs.NONE, 1e6, Optional.empty(), 0));
+                    new Model.Inputs(
+                            manifest, 1, 2, 10, 0, ExtraInputs.NONE, 1e6, Optional.empty(), 0, Optional.empty()));
             node.catalog()
                     .update(snapshot -> ModelChanges.create(snapshot, model).build());
             var request = new TrainRequest(new TrainRequest.Iterations(2), 0, 0, false, "test", "query", Instant.EPOCH);

@@ -44,7 +44,8 @@ final class ModelFootprintTest {
                         Optional.of(0.12345678f),
                         false,
                         Optional.of(Long.MIN_VALUE),
-                        true),
+                        true,
+                        Optional.empty()),
                 List.of(),
                 Optional.of(new DrawnRows(new TreeMap<>(Map.of(0, 1L << 36)), 1L << 36)));
         String json = Json.write(checkpoint);

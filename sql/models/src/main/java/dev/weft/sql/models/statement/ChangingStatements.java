@@ -136,6 +136,7 @@ record ChangingStatements(
                     seen.options().network().isPresent());
             List<String> changes = new ArrayList<>(inWords(merged.changes()));
             changes.addAll(unlisted(old, merged, ofQuery));
+            changes.addAll(DefinitionChanges.ofOptions(seen.definition(), definition));
             Encoding encoding = trained
                     ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), doubtful, frozen, changes::add)
                     : fitted.encoding()
@@ -164,10 +165,14 @@ record ChangingStatements(
             FrozenQuery source = sources.feeds().lasting(frozen, query, change.lease());
             var recipe = new TrainingRecipe(0, next, source);
             noteNeeded(change.snapshot(), seen, recipe, changes);
-            Model.Inputs inputs = next.inputs().refittedFrom(seen.inputs());
-            boolean readsOtherwise = rederived
-                    .filter(columns -> readsSameLabelsOtherwise(old, encoding, columns))
-                    .isPresent();
+            Set<String> inDoubt = new TreeSet<>(ColumnSpelling.ORDER);
+            inDoubt.addAll(doubtful);
+            rederived.ifPresent(inDoubt::addAll);
+            boolean meansTheSame = inDoubt.isEmpty()
+                    && DefinitionChanges.droppedFeatures(old, encoding).isEmpty();
+            Model.Inputs inputs = next.inputs()
+                    .refittedFrom(seen.inputs())
+                    .meaningAs(Optional.of(seen).filter(_ -> meansTheSame));
             return result(
                     seen,
                     change.refit(
@@ -177,9 +182,7 @@ record ChangingStatements(
                             new PredictionCheck.Drawn(
                                     marked.map(frozen::running).orElse(frozen), drawn),
                             validator,
-                            judged -> readsOtherwise
-                                    && new Derivations(sources.engine().queries(), judged.source())
-                                            .haveSameRows(judged.model().definition(), next.definition()),
+                            readsSameLabelsOtherwise(old, encoding, inDoubt),
                             rider),
                     changes);
         }
@@ -332,6 +335,7 @@ record ChangingStatements(
                                     store,
                                     change.lease()));
             List<String> changes = new ArrayList<>(inWords(KeptLabel.changes(old.target(), aligned.target())));
+            changes.addAll(DefinitionChanges.between(seen, old, defined, aligned));
             noteNeeded(snapshot, seen, recipe, changes);
             var fed = fedBy(seen, Provenance.of(snapshot, candidate).readings());
             boolean closed = access.copyStaysClosed(snapshot, candidate, seen);

@@ -54,6 +54,7 @@ import io.trino.spi.Location;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -231,12 +232,27 @@ final class DefiningStatements {
             case ModelStatement.DropTag drop -> versions.untag(model, drop.tag(), drop.ifExists());
             case ModelStatement.Publish publish -> versions.publish(model, publish.version());
             case ModelStatement.RestoreVersion restore -> {
-                Snapshot seen = context.scope().snapshot();
-                versions.restore(
-                        model, restore.version(), (recipe, lease) -> suitedToClients(recipe, model.get(seen), lease));
+                return List.of(restore(model, restore, context.scope().snapshot()));
             }
         }
         return List.of();
+    }
+
+    /** Gives a row of {@link ChangingStatements#RESULT}. */
+    private List<Object> restore(ModelRef wanted, ModelStatement.RestoreVersion restore, Snapshot seen) {
+        Model current = wanted.get(seen);
+        List<String> changes = new ArrayList<>();
+        long version = versions.restore(wanted, restore.version(), (recipe, lease) -> {
+            TrainingRecipe suited = suitedToClients(recipe, current, lease);
+            Model then = suited.model();
+            if (!then.inputs().encoding().equals(current.inputs().encoding())) {
+                Encoding own = then.encoding(store);
+                changes.addAll(DefinitionChanges.between(
+                        current, readableEncodingOf(current).orElse(own), then, own));
+            }
+            return suited;
+        });
+        return List.of(current.name(), version, true, changes);
     }
 
     /** The recipe of a version to restore, which keeps the places of all classes. */

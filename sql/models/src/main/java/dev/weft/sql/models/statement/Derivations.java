@@ -7,7 +7,6 @@ import dev.weft.training.encoding.ColumnSpelling;
 import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
-import dev.weft.training.source.SourceQuery;
 import io.trino.spi.connector.ColumnMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,33 +40,6 @@ record Derivations(InternalQueries queries, FrozenQuery tables) {
                     next.options().encoding().id()));
             return changed;
         });
-    }
-
-    /** Whether the next query is known to give the old one's rows, with all of their columns and perhaps more. It may take a scan of each. */
-    boolean haveSameRows(ModelDefinition old, ModelDefinition next) {
-        if (old.source().equals(next.source())) {
-            return true;
-        }
-        if (tables.attached().isPresent()) {
-            return false;
-        }
-        // A refit is also the way out from tables that can no longer be read.
-        return SourceFailures.unlessUnreadable(queries, () -> {
-                    List<String> names = queries
-                            .describe(SourceStatements.of(
-                                    tables.running(old.source()), old.source().sql()))
-                            .columns()
-                            .stream()
-                            .map(ColumnMetadata::getName)
-                            .toList();
-                    return checksum(old.source(), names).equals(checksum(next.source(), names));
-                })
-                .orElse(false);
-    }
-
-    private List<List<Object>> checksum(SourceQuery query, List<String> columns) {
-        String sum = checksumOfRows(SourceStatements.quoted(columns));
-        return queries.rows(SourceStatements.of(tables.running(query), select(sum, query.sql())));
     }
 
     private List<String> differing(String oldList, String newList, String query, Optional<String> id) {

@@ -103,6 +103,7 @@ public final class ModelExtension implements Extension {
                         && !command.columns().isEmpty())
                 || statement instanceof ModelStatement.RefitModel
                 || statement instanceof ModelStatement.PromoteModel
+                || statement instanceof ModelStatement.RestoreVersion
                 || statement instanceof ModelStatement.Train
                 || statement instanceof ModelStatement.StopTraining;
         boolean onlyReads = switch (statement) {
@@ -129,7 +130,9 @@ public final class ModelExtension implements Extension {
                         clone.ifExists() == ModelStatement.IfExists.REPLACE ? Replacement.NOTE : List.of(),
                         context -> defining.clone(clone, context));
             case ModelStatement.AlterVersions alter ->
-                new ModelCommand(List.of(), context -> defining.alterVersions(alter, context));
+                new ModelCommand(
+                        alter instanceof ModelStatement.RestoreVersion ? ChangingStatements.RESULT : List.of(),
+                        context -> defining.alterVersions(alter, context));
             case ModelStatement.AlterModel alter ->
                 new ModelCommand(List.of(), context -> defining.alter(alter, context));
             case ModelStatement.RefitModel refit ->

@@ -1,17 +1,17 @@
 package dev.weft.sql.models.statement;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.models.input.SourceFailures;
 import dev.weft.sql.models.input.SourceStatements;
+import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.tables.audit.InnerReads;
+import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.encoding.FittedTypes;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
@@ -20,7 +20,7 @@ import io.trino.spi.connector.ColumnMetadata;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -36,14 +36,16 @@ import java.util.stream.Stream;
 
 /**
  * Finds the columns that a model's new query derives otherwise than its old one. Rows alone cannot tell that from another filter, so
- * it goes by the columns' formulas and origins. Where those differ, equal values can still clear a column.
+ * it goes by all that the columns depend on. Where that differs, a column is unchanged only if its values are equal in all rows. Its formulas and
+ * origins then say whether it is another column, or only may be. See journal/measuring-a-night.md.
  *
  * @param snapshot at which the new query was frozen, and which the caller keeps pinned
  * @param time at which both queries run
  */
 record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time) {
     private static final int COLUMNS_THAT_TELL_ROWS_APART = 8;
-    private static final int SAMPLED_ROWS = 4096;
+
+    /** Fewer rows may agree by chance. */
     private static final int COMMON_ROWS_MIN = 32;
 
     /**
@@ -60,17 +62,17 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
         }
     }
 
-    private record Column(String type, Set<String> formulas, Set<String> origins) {}
+    private record Column(String type, Set<String> formulas, Set<String> origins, Set<String> dependencies) {}
 
     /** @param statement puts SQL at the tables and in the settings of this query */
     private record Side(
             Function<String, InternalQuery> statement,
-            String sql,
+            SourceQuery query,
             InternalQueries.Description description,
             Map<String, Column> columns) {
         boolean derivesAs(Side other) {
             return Sets.intersection(columns.keySet(), other.columns.keySet()).stream()
-                    .allMatch(name -> areAlike(column(name).origins, other.column(name).origins));
+                    .allMatch(name -> column(name).dependencies.equals(other.column(name).dependencies));
         }
 
         String typeOf(String name) {
@@ -98,23 +100,22 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
     }
 
     /**
-     * It takes a scan of each query, if any formula differs, and up to four if any origin does.
+     * Unless all columns provably stay, it joins the two queries, and may scan each a few times more.
      *
      * @param trainedOn stands in for the old query's tables, if that no longer runs on today's, or its views have come to mean something else
      * @param columns all that the model reads of the old query
      */
     Outcome between(ModelDefinition old, ModelDefinition next, FrozenQuery trainedOn, List<String> columns) {
+        Side after = today(next.wholeSource());
+        boolean sameViews = hasSameViews(trainedOn, after.description);
         boolean sameText = old.source().equals(next.source());
-        if (sameText
-                && !readsAView(queries.describe(
-                        SourceStatements.of(next.source(), time).at(snapshot)))) {
+        if (sameText && sameViews) {
             return Outcome.ALIKE;
         }
-        Side after = today(next.wholeSource());
         Supplier<Optional<Side>> then = Suppliers.memoize(() -> recorded(trainedOn.running(old.wholeSource())));
         Optional<Side> today = SourceFailures.unlessUnreadable(queries, () -> today(old.wholeSource()))
-                .filter(now -> !readsAView(now.description)
-                        || then.get().map(now::derivesAs).orElse(true));
+                .filter(now -> hasSameViews(trainedOn, now.description)
+                        || then.get().filter(now::derivesAs).isPresent());
         if (sameText && today.isPresent()) {
             return Outcome.ALIKE;
         }
@@ -138,15 +139,94 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
                 before.get(),
                 after,
                 alike.stream().limit(COLUMNS_THAT_TELL_ROWS_APART).toList());
-        List<String> key = id.filter(name -> alike.contains(name) || moved.contains(name))
-                .map(List::of)
-                .orElse(values.rest);
-        return ofFormulas(values, suspects, moved, today.isPresent())
-                .and(ofOrigins(values, moved, key, today.isPresent()));
+        List<String> allMoved = List.copyOf(moved);
+        List<String> rechosen = new ArrayList<>(alike);
+        rechosen.removeIf(name -> before.get().column(name).dependencies.equals(after.column(name).dependencies));
+        if (today.isPresent() && before.get().query.withSql("").equals(after.query.withSql(""))) {
+            Set<String> equal = equalInAllRows(values, id, alike, rechosen, moved, suspects);
+            Stream.of(rechosen, moved, suspects).forEach(some -> some.removeAll(equal));
+        }
+        return ofFormulas(values, suspects, allMoved, today.isPresent())
+                .and(ofOrigins(values, moved, today.isPresent()))
+                .and(ofRows(values, rechosen));
     }
 
-    private static boolean readsAView(InternalQueries.Description description) {
-        return description.uses().stream().anyMatch(use -> !use.views().isEmpty());
+    /** Whether each view that a query reads today is as it was for the version. One that the version did not read has no past to differ from. */
+    private static boolean hasSameViews(FrozenQuery trainedOn, InternalQueries.Description today) {
+        Map<String, String> were =
+                Json.read(trainedOn.snapshot(), FrozenTables.class).records();
+        return today.frozen().records().entrySet().stream()
+                .filter(record -> Tables.isRelationKey(record.getKey()) && were.containsKey(record.getKey()))
+                .allMatch(record -> {
+                    Relation now = Json.read(record.getValue(), Relation.class);
+                    Relation was = Json.read(Objects.requireNonNull(were.get(record.getKey())), Relation.class);
+                    return !(now instanceof Relation.View || was instanceof Relation.View)
+                            || now.content().equals(was.content());
+                });
+    }
+
+    /** The columns that are equal wherever both queries have the id, or else all that have their formulas, if one query has all of the other's rows. */
+    private Set<String> equalInAllRows(
+            Values values,
+            Optional<String> id,
+            List<String> alike,
+            List<String> rechosen,
+            List<String> moved,
+            List<String> suspects) {
+        Set<String> equal = new HashSet<>();
+        List<String> unproven = Stream.concat(rechosen.stream(), moved.stream()).toList();
+        List<String> known = Stream.concat(alike.stream(), moved.stream()).toList();
+        List<String> all = Stream.concat(known.stream(), suspects.stream()).toList();
+        if (id.filter(known::contains).isPresent() && !(unproven.isEmpty() && suspects.isEmpty())) {
+            Set<String> byId = SourceFailures.unlessUnreadable(queries, () -> equalById(values, id.get(), all))
+                    .orElse(Set.of());
+            // An id from elsewhere is the old one only if the other columns bear that out.
+            equal.addAll(alike.contains(id.get()) || byId.containsAll(known) ? byId : Set.of());
+        }
+        if (!equal.containsAll(unproven)
+                && SourceFailures.unlessUnreadable(queries, () -> oneHasTheOthersRows(values, known))
+                        .orElse(false)) {
+            equal.addAll(unproven);
+        }
+        return equal;
+    }
+
+    private Set<String> equalById(Values values, String id, List<String> columns) {
+        String sums = IntStream.range(0, columns.size())
+                .mapToObj(at -> "checksum(%s) AS c%d"
+                        .formatted(Derivations.hashOfRow(values.fields(List.of(columns.get(at)))), at))
+                .collect(Collectors.joining(", "));
+        String list = "%s AS k, %s".formatted(values.fields(List.of(id)), sums);
+        String tests = IntStream.range(0, columns.size())
+                .mapToObj("bool_and(a.c%d = b.c%<d)"::formatted)
+                .collect(Collectors.joining(", "));
+        List<Object> found = joined(values, list, "count(*), " + tests, "JOIN");
+        return IntStream.range(0, columns.size())
+                .filter(at -> (Long) found.getFirst() >= COMMON_ROWS_MIN && (Boolean) found.get(at + 1))
+                .mapToObj(columns::get)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean oneHasTheOthersRows(Values values, List<String> columns) {
+        List<Object> found = joined(
+                values,
+                "%s AS k, count(*) AS n".formatted(Derivations.hashOfRow(values.fields(columns))),
+                "count(a.n + b.n), bool_and(coalesce(a.n, 0) <= coalesce(b.n, 0)) OR bool_and(coalesce(a.n, 0) >= coalesce(b.n, 0))",
+                "FULL JOIN");
+        return (Long) found.getFirst() >= COMMON_ROWS_MIN && (Boolean) found.getLast();
+    }
+
+    /** Groups each query by the first of a list, which is called k, and sums up their join. Both must run at the same tables and in the same schema. */
+    private List<Object> joined(Values values, String list, String sums, String join) {
+        noteReads(values.before);
+        noteReads(values.after);
+        String sql = "SELECT %s FROM (%s GROUP BY 1) a %s (%s GROUP BY 1) b ON a.k = b.k"
+                .formatted(
+                        sums,
+                        Derivations.select(list, values.before.query.sql()),
+                        join,
+                        Derivations.select(list, values.after.query.sql()));
+        return queries.rows(values.after.statement.apply(sql)).getFirst();
     }
 
     /** A further branch of a union only adds digests. */
@@ -170,18 +250,27 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
                 : new Outcome(List.of(), differing.orElse(suspects));
     }
 
-    /**
-     * Judges the columns that have their old formulas, but over other tables or another join. A copy of a table, or a join that is only
-     * written otherwise, gives rows that the old query has too. Other values in the same rows of the same tables are another column.
-     *
-     * @param key the columns by which a row may be known again in the other query, if any
-     */
-    private Outcome ofOrigins(Values values, List<String> moved, List<String> key, boolean atOneTime) {
+    /** Judges the columns that have their old formulas and origins, but other rows behind them. */
+    private Outcome ofRows(Values values, List<String> rechosen) {
+        return new Outcome(
+                List.of(),
+                rechosen.isEmpty()
+                        ? rechosen
+                        : SourceFailures.unlessUnreadable(queries, () -> differing(values, rechosen))
+                                .orElse(rechosen));
+    }
+
+    /** Judges the columns that have their old formulas, but over other tables or another join. Other values in the same rows of the same tables are another column. */
+    private Outcome ofOrigins(Values values, List<String> moved, boolean atOneTime) {
         if (moved.isEmpty()) {
             return Outcome.ALIKE;
         }
         return SourceFailures.unlessUnreadable(queries, () -> {
-                    if (oneHasTheOthersRows(values, moved) || agreeWhereTheyOverlap(values, moved, key)) {
+                    var whole = new Values(
+                            values.before,
+                            values.after,
+                            Stream.concat(values.rest.stream(), moved.stream()).toList());
+                    if (differing(whole, moved.subList(0, 1)).isEmpty()) {
                         return Outcome.ALIKE;
                     }
                     if (values.rest.isEmpty()
@@ -196,63 +285,6 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
                             : new Outcome(List.of(), differing);
                 })
                 .orElse(new Outcome(List.of(), moved));
-    }
-
-    /** Whether the queries have the same rows, or by a sample of the lowest hashes, one has all of the other's. */
-    private boolean oneHasTheOthersRows(Values values, List<String> columns) {
-        String row = values.withRest(columns);
-        List<String> summary =
-                List.of(Derivations.checksumOfRows(row), "min(%s, %d)".formatted(rankOf(row), SAMPLED_ROWS));
-        List<Object> were = row(values.before, summary);
-        List<Object> are = row(values.after, summary);
-        if (!(were.getLast() instanceof List<?> earlier && are.getLast() instanceof List<?> later)) {
-            return false;
-        }
-        long end = Math.min(endOf(earlier), endOf(later));
-        Multiset<?> ours = below(end, earlier);
-        Multiset<?> theirs = below(end, later);
-        return were.getFirst().equals(are.getFirst())
-                || (Math.min(ours.elementSet().size(), theirs.elementSet().size()) >= COMMON_ROWS_MIN
-                        && (Multisets.containsOccurrences(ours, theirs)
-                                || Multisets.containsOccurrences(theirs, ours)));
-    }
-
-    /** Whether, by a sample, the keys that both queries have come with the same rows in both, as in a window that has slid. */
-    private boolean agreeWhereTheyOverlap(Values values, List<String> columns, List<String> key) {
-        if (key.isEmpty()) {
-            return false;
-        }
-        String rank = rankOf(values.fields(key));
-        List<String> sample = List.of(
-                "min(%s, %d)".formatted(rank, SAMPLED_ROWS),
-                "min_by(%s, %s, %d)".formatted(Derivations.hashOfRow(values.withRest(columns)), rank, SAMPLED_ROWS));
-        var overlap = Maps.difference(rowsByKey(row(values.before, sample)), rowsByKey(row(values.after, sample)));
-        return overlap.entriesDiffering().isEmpty() && overlap.entriesInCommon().size() >= COMMON_ROWS_MIN;
-    }
-
-    /** @param sample the ranks of the lowest keys, and in the same order the hashes of their rows */
-    private static Map<Object, Multiset<Object>> rowsByKey(List<Object> sample) {
-        Map<Object, Multiset<Object>> byKey = new HashMap<>();
-        if (sample.getFirst() instanceof List<?> keys && sample.getLast() instanceof List<?> rows) {
-            for (int at = 0; at < keys.size() && (Long) keys.get(at) < endOf(keys); at++) {
-                byKey.computeIfAbsent(keys.get(at), _ -> HashMultiset.create()).add(rows.get(at));
-            }
-        }
-        return byKey;
-    }
-
-    private static String rankOf(String fields) {
-        return "from_big_endian_64(xxhash64(to_big_endian_64(%s)))".formatted(Derivations.hashOfRow(fields));
-    }
-
-    /** A sample has all of its query's rows whose hashes are lower than this. */
-    private static long endOf(List<?> sample) {
-        return sample.size() < SAMPLED_ROWS ? Long.MAX_VALUE : (Long) sample.getLast();
-    }
-
-    private static Multiset<?> below(long end, List<?> sample) {
-        return HashMultiset.create(
-                sample.stream().filter(hash -> (Long) hash < end).toList());
     }
 
     private static String lowered(String name) {
@@ -279,14 +311,19 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
         InternalQueries.Description description = queries.describe(statement.apply(query.sql()));
         List<Set<String>> formulas = queries.formulas(statement.apply(query.sql()));
         List<Set<String>> origins = queries.formulasWithOrigins(statement.apply(query.sql()));
+        List<Set<String>> dependencies = queries.dependencies(statement.apply(query.sql()));
         Map<String, Column> columns = new LinkedHashMap<>();
         for (int position = 0; position < description.columns().size(); position++) {
             ColumnMetadata column = description.columns().get(position);
             columns.put(
                     column.getName(),
-                    new Column(column.getType().getDisplayName(), formulas.get(position), origins.get(position)));
+                    new Column(
+                            column.getType().getDisplayName(),
+                            formulas.get(position),
+                            origins.get(position),
+                            dependencies.get(position)));
         }
-        return new Side(statement, query.sql(), description, columns);
+        return new Side(statement, query, description, columns);
     }
 
     private List<String> differing(Values values, List<String> suspects) {
@@ -309,11 +346,15 @@ record QueryComparison(InternalQueries queries, Snapshot snapshot, Instant time)
         return was.matches("tinyint|smallint|integer|bigint") && now.matches("real|double|decimal.*") ? now : was;
     }
 
-    private List<Object> row(Side side, List<String> sums) {
+    private static void noteReads(Side side) {
         InnerReads.noteForCommand(side.description.uses().stream()
                 .map(use -> use.name().toString())
                 .toList());
-        return queries.rows(side.statement.apply(Derivations.select(String.join(", ", sums), side.sql)))
+    }
+
+    private List<Object> row(Side side, List<String> sums) {
+        noteReads(side);
+        return queries.rows(side.statement.apply(Derivations.select(String.join(", ", sums), side.query.sql())))
                 .getFirst();
     }
 }

@@ -36,6 +36,9 @@ public interface InternalQueries {
     /** Does as {@link #formulas} does, but a digest also depends on each stored column's table, and on how that is joined. */
     List<Set<String>> formulasWithOrigins(InternalQuery query);
 
+    /** A digest of all that each column depends on, which includes how its rows are chosen and grouped. Only the dates that choose the query's own rows are left out. */
+    List<Set<String>> dependencies(InternalQuery query);
+
     /** The positions of the columns whose values a release of that format computed otherwise. It does not run the query. */
     List<Integer> withChangedValues(InternalQuery query, int format);
 

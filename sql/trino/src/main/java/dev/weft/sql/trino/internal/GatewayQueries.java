@@ -49,6 +49,7 @@ import io.trino.execution.querystats.PlanOptimizersStatsCollector;
 import io.trino.execution.warnings.WarningCollector;
 import io.trino.metadata.Metadata;
 import io.trino.metadata.SessionPropertyManager;
+import io.trino.metadata.TableHandle;
 import io.trino.operator.DirectExchangeClientSupplier;
 import io.trino.security.AccessControl;
 import io.trino.security.AllowAllAccessControl;
@@ -233,13 +234,23 @@ public final class GatewayQueries implements InternalQueries {
 
     @Override
     public List<Set<String>> formulasWithOrigins(InternalQuery query) {
-        Metadata metadata = trino.getInstance(Metadata.class);
         return inSession(
                 query,
                 (session, parsed) -> formulasIn(session, _ -> false)
-                        .withOrigins(
-                                unoptimizedPlan(session, parsed),
-                                table -> metadata.getTableName(session, table).toString()));
+                        .withOrigins(unoptimizedPlan(session, parsed), tableNames(session)));
+    }
+
+    @Override
+    public List<Set<String>> dependencies(InternalQuery query) {
+        return inSession(
+                query,
+                (session, parsed) -> formulasIn(session, _ -> false)
+                        .withRows(unoptimizedPlan(session, parsed), tableNames(session)));
+    }
+
+    private Function<TableHandle, String> tableNames(Session session) {
+        Metadata metadata = trino.getInstance(Metadata.class);
+        return table -> metadata.getTableName(session, table).toString();
     }
 
     private List<Set<String>> formulas(InternalQuery query, Predicate<io.trino.sql.ir.Expression> isMarked) {

@@ -82,6 +82,9 @@ public final class FormulasOfColumns {
     /** A nightly script writes new dates into its conditions, which choose other rows and leave the columns' meaning. */
     private boolean ignoresDates;
 
+    /** Is present once the rows that a column is made of count too. */
+    private Optional<RowChoices> rows = Optional.empty();
+
     /** @param isMarked gives the operations that it picks another digest, and so all columns that are computed from them */
     public FormulasOfColumns(
             BiFunction<TableHandle, ColumnHandle, String> names,
@@ -120,7 +123,33 @@ public final class FormulasOfColumns {
         return of(plan);
     }
 
+    /** Does as {@link #withOrigins} does, but a digest also depends on which rows are chosen, paired and grouped. */
+    public List<Set<String>> withRows(PlanNode plan, Function<TableHandle, String> tableNames) {
+        withOrigins(plan, tableNames);
+        var choices = new RowChoices(tableNames, (expression, dated) -> {
+            ignoresDates = !dated;
+            List<String> digests = sorted(of(expression, 0));
+            ignoresDates = false;
+            return digests;
+        });
+        rows = Optional.of(choices);
+        formulas.clear();
+        List<Set<String>> columns = of(plan);
+        String chosen = choices.of(plan, false);
+        return columns.stream()
+                .map(column -> Set.of(digest(sorted(column), chosen)))
+                .toList();
+    }
+
     private void follow(PlanNode node) {
+        followValues(node);
+        rows.ifPresent(choices -> choices.behindColumnsOf(node).forEach((column, behind) -> {
+            String both = digest(sorted(of(column)), behind);
+            formulas.replaceValues(column, Set.of(both));
+        }));
+    }
+
+    private void followValues(PlanNode node) {
         node.getSources().forEach(this::follow);
         switch (node) {
             case TableScanNode scan ->
@@ -297,7 +326,7 @@ public final class FormulasOfColumns {
     }
 
     /** Written out, a formula could double with each step of its query. */
-    private static String digest(Object... parts) {
+    static String digest(Object... parts) {
         return Hashing.sha256().hashUnencodedChars(Arrays.toString(parts)).toString();
     }
 }
