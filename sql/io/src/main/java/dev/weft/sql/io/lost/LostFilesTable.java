@@ -8,8 +8,8 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.catalog.Belongings;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
+import dev.weft.sql.tables.catalog.TableLoss;
 import dev.weft.sql.tables.catalog.Tables;
-import dev.weft.sql.tables.catalog.manifest.LostRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.store.FileRef;
 import dev.weft.store.Store;
@@ -77,7 +77,7 @@ record LostFilesTable(Snapshot snapshot, Store store, Fan fan) {
 
     private Map<FileRef, Long> rowCounts(Entry record, FileSet lost) {
         return Tables.isRelationKey(record.key()) && record.as(Relation.class) instanceof Relation.Table table
-                ? LostRows.of(new ManifestTree(store, 0), table.current().roots(), lost::contains)
+                ? new TableLoss(new ManifestTree(store, 0), store, snapshot, table, lost::contains).rowCounts()
                 : Map.of();
     }
 }

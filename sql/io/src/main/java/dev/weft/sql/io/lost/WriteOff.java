@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * {@code WRITE OFF LOST FILES [FROM table]}. A table that needs a lost file gives up that file's rows, and its history. Models that were
+ * {@code WRITE OFF LOST FILES [FROM table]}. A table that needs a lost file gives up that file's rows, and the versions that need it. Models that were
  * trained on such files let go of them too, or they would fail every backup. Without a name, it also takes in dropped tables and each {@link LostVersion}.
  *
  * @param table its name, perhaps after its schema's; empty for all tables

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -220,8 +221,12 @@ public record DroppedTable(
         return (Relation.Table) relation;
     }
 
-    /** Gives up its history and all rows but those under these roots, if it still lies dropped. Returns how many rows went. */
-    long writeOff(Transaction.Builder change, List<Subtree> roots, Set<FileRef> lost) {
+    /**
+     * Gives up what is lost, if it still lies dropped. Returns how many rows went.
+     *
+     * @param giveUp takes the lost versions out of its history, and returns the roots that remain
+     */
+    long writeOff(Transaction.Builder change, Set<FileRef> lost, Function<Relation.Table, List<Subtree>> giveUp) {
         Snapshot snapshot = change.snapshot();
         if (snapshot.get(key).isEmpty()) {
             return 0;
@@ -234,7 +239,7 @@ public record DroppedTable(
             now.purge(change);
             return last.rows();
         }
-        now.parts(snapshot).map(Entry::key).filter(part -> !part.equals(shelf)).forEach(change::delete);
+        List<Subtree> roots = giveUp.apply(table);
         var rest = new TableVersion(
                 last.number() + 1, change.commitDate(), TableOperation.CHANGE, last.definition(), roots);
         change.requireUnchanged(key);

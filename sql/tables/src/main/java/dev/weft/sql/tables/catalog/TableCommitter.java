@@ -27,7 +27,6 @@ import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +39,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns a statement's changes into manifests and one record in the catalog. */
@@ -285,7 +283,7 @@ public final class TableCommitter {
     }
 
     /**
-     * Gives up lost files and manifests without reading them, and with them the table's history, which may name them too.
+     * Gives up lost files and manifests without reading them, and with them the earlier versions that need them.
      *
      * @return how many rows the table has lost
      */
@@ -296,21 +294,16 @@ public final class TableCommitter {
             apply(change -> {
                 Table table = TableRules.stillThere(change.snapshot(), name, seen);
                 TableVersion old = table.current();
-                List<Subtree> roots = rootsWithout(old, lost, writer);
+                var loss = new TableLoss(manifestTree, store, change.snapshot(), table, lost::contains);
+                List<Subtree> roots = loss.remainingRoots(writer);
+                loss.keepWholeVersions(open.lease().guardAndEnd(change), open.lease());
                 rows.set(old.rows() - roots.stream().mapToLong(Subtree::rows).sum());
                 if (!roots.equals(old.roots())) {
-                    TableRules.commit(
-                            open.lease().guardAndEnd(change),
-                            name,
-                            table,
-                            TableOperation.CHANGE,
-                            old.definition(),
-                            roots);
+                    TableRules.commit(change, name, table, TableOperation.CHANGE, old.definition(), roots);
                 }
                 change.requireUnchanged(Tables.key(name))
                         .delete(Tables.historyKey(table, old.number()))
                         .deleteUnder(RecentMerge.prefix(table));
-                TableHistory.forget(change, table);
             });
         }
         return rows.get();
@@ -320,35 +313,14 @@ public final class TableCommitter {
     public long writeOff(DroppedTable seen, Set<FileRef> lost) {
         AtomicLong rows = new AtomicLong();
         try (OpenLease open = store.openLease("writing off files of " + seen.name())) {
-            List<Subtree> roots = rootsWithout(seen.table().current(), lost, writer(seen.table(), open.lease()));
-            apply(change -> rows.set(seen.writeOff(open.lease().guardAndEnd(change), roots, lost)));
+            TreeWriter writer = writer(seen.table(), open.lease());
+            apply(change -> rows.set(seen.writeOff(open.lease().guardAndEnd(change), lost, table -> {
+                var loss = new TableLoss(manifestTree, store, change.snapshot(), table, lost::contains);
+                loss.keepWholeVersions(change, open.lease());
+                return loss.remainingRoots(writer);
+            })));
         }
         return rows.get();
-    }
-
-    /** A file goes too if it is no longer known which of its rows live, so that no deleted row comes back. */
-    private List<Subtree> rootsWithout(TableVersion version, Set<FileRef> lost, TreeWriter writer) {
-        List<Subtree> layers =
-                version.roots().stream().filter(Subtree::isDeletions).toList();
-        if (layers.stream().map(Subtree::ref).anyMatch(lost::contains)) {
-            return List.of();
-        }
-        Set<FileRef> gone = new HashSet<>(lost);
-        manifestTree.liveRows(layers).files().stream()
-                .filter(worn -> worn.deleted().packs().anyMatch(lost::contains))
-                .forEach(worn -> gone.add(worn.file()));
-        List<Subtree> trees = version.roots().stream()
-                .filter(root -> !root.isDeletions())
-                .flatMap(root -> writer.without(root, gone::contains, _ -> true).stream())
-                .toList();
-        Set<FileRef> worn = manifestTree.files(concat(trees, layers)).stream(entry -> !entry.exact())
-                .map(ManifestEntry::ref)
-                .collect(Collectors.toSet());
-        return concat(
-                trees,
-                layers.stream()
-                        .flatMap(layer -> writer.without(layer, file -> !worn.contains(file), _ -> true).stream())
-                        .toList());
     }
 
     /** Removes every row, and returns how many there were. */

@@ -25,9 +25,10 @@ record PageWriter(TableHistory history, Lease lease) {
         }
         List<PastVersion> versions = new ArrayList<>(plan.toPage());
         // The new page takes in those before it that are not far longer, so there are few pages, and a version is
-        // rewritten a few times.
+        // rewritten a few times. A write-off may have left a gap, which no page spans.
         while (!pages.isEmpty()
                 && fitsBefore(pages.getLast(), versions.size())
+                && pages.getLast().last() + 1 == versions.getFirst().number()
                 && versions.addAll(0, pages.getLast().readIfPossible(history.store()))) {
             pages.removeLast();
         }

@@ -2,6 +2,7 @@ package dev.weft.sql.tables.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Sets;
 import dev.weft.cluster.ClusterNode;
@@ -11,7 +12,6 @@ import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.FileChanges.FileRows;
 import dev.weft.sql.tables.catalog.manifest.LiveRows;
-import dev.weft.sql.tables.catalog.manifest.LostRows;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.RowMoves;
@@ -48,6 +48,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Changes and merges that begin and commit in any order, against the real catalog and store. The files' rows exist only here. */
@@ -186,8 +188,74 @@ final class RacingChangesTest {
         assertThat(committer.writeOff(NAME, table(), several)).isEqualTo(97);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aLostLayerTakesOnlyTheFilesThatItMayNameEvenWithoutHistory(int wornFiles) {
+        insert(2, 1000);
+        insert(wornFiles, 5);
+        List<FileRef> worn = filesOf(5);
+        delete(worn, RoaringBitmap.bitmapOf(1));
+        Set<FileRef> layer = Set.of(table().current().roots().getLast().ref());
+        // So many join the manifests of the old files and the new.
+        IntStream.range(0, 20).forEach(_ -> insert(1, 10));
+        delete(filesOf(10), RoaringBitmap.bitmapOf(2));
+        Set<Row> others = Set.copyOf(Sets.difference(
+                Set.copyOf(liveRows(table().current().roots())),
+                worn.stream().flatMap(file -> contents.get(file).stream()).collect(Collectors.toSet())));
+        committer.apply(change -> TableHistory.forget(change, table()));
+
+        assertThat(lostRows(layer)).containsExactly(4L * wornFiles);
+        assertThat(committer.writeOff(NAME, table(), layer)).isEqualTo(4L * wornFiles);
+        assertThat(liveRows(table().current().roots())).hasSize(2180).containsExactlyInAnyOrderElementsOf(others);
+    }
+
+    @Test
+    void aLostLayerOfFormat5SparesWhatCameAfterItAndTheVersionsBeforeIt() {
+        insert(1, 5);
+        delete(filesOf(5), RoaringBitmap.bitmapOf(1));
+        List<Subtree> bare = table().current().roots().stream()
+                .map(root -> new Subtree(root.ref(), root.files(), root.rows(), root.bytes()))
+                .toList();
+        committer.apply(change -> TableRules.replaceFiles(change, NAME, table(), bare));
+        insert(2, 10);
+        Set<FileRef> layer = Set.of(bare.getLast().ref());
+
+        assertThat(lostRows(layer)).containsExactly(4L);
+        assertThat(committer.writeOff(NAME, table(), layer)).isEqualTo(4);
+        insert(1, 1);
+
+        assertThat(liveRows(table().current().roots())).hasSize(21);
+        assertThat(new TableHistory(store, node.catalog().snapshot(), table(), HistoryHorizon.ALL).kept())
+                .extracting(
+                        PastVersion::number,
+                        past -> liveRows(past.version().roots()).size())
+                .containsExactly(tuple(1L, 0), tuple(2L, 5), tuple(5L, 20));
+    }
+
+    /** A restore replaces the names, and leaves the rest of a record as it is. */
+    @Test
+    void aRestoredLayerMayNameAllThatWasRestoredWithIt() {
+        insert(1, 5);
+        delete(filesOf(5), RoaringBitmap.bitmapOf(1));
+        Subtree layer = table().current().roots().getLast();
+        var restored = new Subtree(new FileRef(new FileId(900, 1), 0, 1, 0, true), 0, -1, 0, layer.named());
+
+        assertThat(restored.mayName())
+                .accepts(new FileRef(new FileId(900, 2), 0, 1, 0, false))
+                .rejects(new FileRef(new FileId(901, 2), 0, 1, 0, false));
+    }
+
+    private List<FileRef> filesOf(int storedRows) {
+        return files(table().current().roots()).stream()
+                .filter(file -> file.storedRows() == storedRows)
+                .map(ManifestEntry::ref)
+                .toList();
+    }
+
     private Collection<Long> lostRows(Set<FileRef> lost) {
-        return LostRows.of(manifests, table().current().roots(), lost::contains).values();
+        return new TableLoss(manifests, store, node.catalog().snapshot(), table(), lost::contains)
+                .rowCounts()
+                .values();
     }
 
     @Test

@@ -133,7 +133,7 @@ final class TableCommitterTest {
     }
 
     @Test
-    void lostFilesAreWrittenOffUnreadWithTheHistory() {
+    void lostFilesAreWrittenOffUnreadWithTheVersionsThatNeedThem() {
         change(table(), 3, List.of());
         FileRef manifest = table().current().roots().getFirst().ref();
         change(table(), 2, List.of());
@@ -142,7 +142,9 @@ final class TableCommitterTest {
                 .isEqualTo(4);
 
         assertThat(list(TupleDomain.all())).containsExactly(files.get(4L));
-        assertThat(node.catalog().snapshot().scan(Tables.HISTORY)).isEmpty();
+        assertThat(new TableHistory(store, node.catalog().snapshot(), table(), HistoryHorizon.ALL).kept())
+                .extracting(PastVersion::number)
+                .containsExactly(1L);
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedQuota;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.HistoryHorizon;
+import dev.weft.sql.tables.catalog.HistoryPage;
 import dev.weft.sql.tables.catalog.PastVersion;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableColumn;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,24 @@ final class HistoryKeeperTest {
         assertThat(history().recorded())
                 .extracting(PastVersion::version)
                 .containsExactlyElementsOf(committed.subList(597, 599));
+    }
+
+    @Test
+    void aLostPageLeavesAGapAndTheOtherVersionsStay() {
+        IntStream.range(0, 60).forEach(_ -> commitASecondLater(DEFINITION));
+        HistoryPage lost = history().pages().getLast();
+        assertThat(lost.first()).isGreaterThan(1);
+
+        committer.writeOff(NAME, history().table(), Set.of(lost.file().orElseThrow()));
+        IntStream.range(0, 100).forEach(_ -> commitASecondLater(DEFINITION));
+
+        assertThat(history().kept().map(PastVersion::number))
+                .containsExactlyElementsOf(LongStream.rangeClosed(1, 160)
+                        .filter(number -> number < lost.first() || number > lost.last())
+                        .boxed()
+                        .toList());
+        assertThat(history().around(lost.from())).isEmpty();
+        assertThat(history().recorded()).hasSizeLessThan(20);
     }
 
     @Test

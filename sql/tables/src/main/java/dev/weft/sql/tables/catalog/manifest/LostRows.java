@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 /** Counts the live rows that a table has lost with each of some files. No row counts twice, so the sum is what a write-off takes. */
 public final class LostRows {
     private final Predicate<FileRef> lost;
+    private final Predicate<FileRef> inDoubt;
+    private final Optional<FileRef> lostLayer;
     private final Map<FileRef, Long> counts = new HashMap<>();
 
     /** The lost manifests that may list deleted rows, each with the rows that were written below it. */
@@ -21,24 +23,27 @@ public final class LostRows {
     /** The table's live rows, less those that the walk has met. */
     private long unmet;
 
-    private LostRows(Predicate<FileRef> lost, long rows) {
+    private LostRows(Predicate<FileRef> lost, Predicate<FileRef> inDoubt, Optional<FileRef> lostLayer, long rows) {
         this.lost = lost;
+        this.inDoubt = inDoubt;
+        this.lostLayer = lostLayer;
         this.unmet = rows;
     }
 
-    /** A file is left out if its count is unknown, or is a part of another's. */
-    public static Map<FileRef, Long> of(ManifestTree manifests, List<Subtree> roots, Predicate<FileRef> lost) {
-        long rows = roots.stream().mapToLong(Subtree::rows).sum();
-        Optional<FileRef> layer = roots.stream()
-                .filter(Subtree::isDeletions)
-                .map(Subtree::ref)
-                .filter(lost)
-                .findFirst();
-        if (layer.isPresent()) {
-            // Without it, no row is known to live.
-            return Map.of(layer.get(), rows);
-        }
-        var tally = new LostRows(lost, rows);
+    /**
+     * A file is left out if its count is unknown, or is a part of another's.
+     *
+     * @param inDoubt the files that the lost layers of deleted rows may name
+     */
+    public static Map<FileRef, Long> of(
+            ManifestTree manifests, List<Subtree> all, Predicate<FileRef> lost, Predicate<FileRef> inDoubt) {
+        Predicate<Subtree> isLostLayer = root -> root.isDeletions() && lost.test(root.ref());
+        List<Subtree> roots = all.stream().filter(isLostLayer.negate()).toList();
+        var tally = new LostRows(
+                lost,
+                inDoubt,
+                all.stream().filter(isLostLayer).map(Subtree::ref).findFirst(),
+                all.stream().mapToLong(Subtree::rows).sum());
         try {
             // The filter passes no file, so one step walks the whole tree.
             manifests.files(roots).next(tally::meet);
@@ -54,6 +59,9 @@ public final class LostRows {
         if (entry.ref().manifest() && !lost.test(entry.ref())) {
             return true;
         }
+        if (lostLayer.isPresent() && (entry.ref().manifest() || inDoubt.test(entry.ref()))) {
+            return false;
+        }
         long rows = entry.tree().rows();
         if (entry.knowsRows()) {
             unmet -= rows;
@@ -67,9 +75,11 @@ public final class LostRows {
         return false;
     }
 
-    /** Only the lost manifests knew which of them listed a file with deleted rows. So if any did, the first counts for all. */
+    /** Only the lost manifests knew which of them listed a file with deleted rows. So if any did, the first counts for all, unless a lost layer does. */
     private void countInexact() {
-        if (inexact.values().stream().mapToLong(Long::longValue).sum() == unmet) {
+        if (lostLayer.isPresent()) {
+            counts.put(lostLayer.get(), unmet);
+        } else if (inexact.values().stream().mapToLong(Long::longValue).sum() == unmet) {
             counts.putAll(inexact);
         } else {
             counts.put(inexact.keySet().iterator().next(), unmet);

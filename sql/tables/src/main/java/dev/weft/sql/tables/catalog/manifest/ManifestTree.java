@@ -94,7 +94,12 @@ public final class ManifestTree {
     Subtree write(Lease lease, CopyPlacement placement, DeletionLayer layer) {
         FileRef written = store.writeManifest(lease, placement, layer.encode()).ref();
         layers.put(written, layer);
-        return new Subtree(written, 0, -layer.rows(), 0);
+        return new Subtree(
+                written,
+                0,
+                -layer.rows(),
+                0,
+                Optional.of(NamedFiles.of(written, layer.lines().keySet())));
     }
 
     FileWriter create(Lease lease, CopyPlacement placement) {

@@ -163,14 +163,17 @@ public final class NameResolver {
         PastVersion past = history.numbered(number)
                 .orElseThrow(() -> new TrinoException(
                         INVALID_ARGUMENTS,
-                        "Table '%s' has no version %d; it keeps versions %d to %d"
-                                .formatted(
-                                        name,
-                                        number,
-                                        history.oldest().number(),
-                                        table.current().number())));
+                        "Table '%s' has no version %d; %s".formatted(name, number, whyMissing(history, number))));
         scope.noteRead(past.standingAlone(table));
         return past.version();
+    }
+
+    private static String whyMissing(TableHistory history, long number) {
+        long oldest = history.oldest().number();
+        long current = history.table().current().number();
+        return number > oldest && number < current
+                ? "it was written off with lost files"
+                : "it keeps versions %d to %d".formatted(oldest, current);
     }
 
     private Optional<ResolvedTable> findProvided(SchemaTableName name, OptionalLong version) {
