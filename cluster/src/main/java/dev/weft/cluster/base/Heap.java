@@ -158,4 +158,9 @@ public final class Heap {
     public static long usedBytes() {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
+
+    /** Whether so many more live bytes would leave the collector room to work. Only a near miss costs a collection. */
+    public static boolean hasRoomFor(long bytes) {
+        return usedBytes() + bytes <= liveBytesMax() || liveBytes() + bytes <= liveBytesMax();
+    }
 }

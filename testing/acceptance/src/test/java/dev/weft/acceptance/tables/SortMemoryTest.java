@@ -27,4 +27,18 @@ final class SortMemoryTest {
             sql.execute("DROP SCHEMA " + sql.value("SELECT current_schema") + " CASCADE");
         }
     }
+
+    /** These texts take 4 MB in their files, and a gigabyte when they are decoded. */
+    @Test
+    void theSearchForTheFirstRowsKeepsNoPageOfTexts() {
+        try (LocalCluster cluster = LocalCluster.of(1).start();
+                Sql sql = cluster.connect()) {
+            String body = "to_hex(xxhash64(to_big_endian_64(n)))";
+            String rows = " FROM TABLE(sequence(1, 250000)) t(n)";
+            sql.execute("CREATE TABLE docs AS SELECT n, rpad(%s, 4000, 'a template') body".formatted(body) + rows);
+
+            assertThat(sql.column("SELECT n FROM docs ORDER BY body LIMIT 500"))
+                    .isEqualTo(sql.column("SELECT n" + rows + " ORDER BY " + body + " LIMIT 500"));
+        }
+    }
 }

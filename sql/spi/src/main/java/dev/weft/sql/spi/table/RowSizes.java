@@ -9,7 +9,7 @@ import java.util.function.ToLongFunction;
 
 /** Bounds the rows that go into files. A writer copies a row several times, and all its columns may repeat one large value. */
 public final class RowSizes {
-    private static final long ROW_BYTES_MAX = Heap.BYTES / 8;
+    public static final long ROW_BYTES_MAX = Heap.BYTES / 8;
 
     private RowSizes() {}
 

@@ -29,7 +29,7 @@ final class MergePlanner {
     /** A partition is at rest if so many versions of its table have brought it nothing. */
     private static final int RESTING_VERSIONS = 1000;
 
-    /** Rows that are wider than this on average are merged only when asked, since merges take memory that no query accounts for. */
+    /** Rows that are wider than this on average are merged only when asked, since merging them takes much of a node's memory and spares few reads. */
     private static final long ROW_BYTES_MAX = 1 << 20;
 
     /** Scattered corrections wait for their deal as the loose rows of so many buckets would. */

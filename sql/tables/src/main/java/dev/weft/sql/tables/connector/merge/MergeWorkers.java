@@ -3,6 +3,7 @@ package dev.weft.sql.tables.connector.merge;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.health.Duty;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Endpoint;
@@ -57,7 +58,10 @@ final class MergeWorkers implements AutoCloseable {
         this.node = node;
         this.store = sinks.store();
         this.threads = Executors.newFixedThreadPool(
-                Math.max(1, node.self().cores() / CORES_PER_THREAD),
+                Math.clamp(
+                        node.self().cores() / CORES_PER_THREAD,
+                        1,
+                        Heap.queryCores(node.self().cores())),
                 Thread.ofPlatform().daemon().name("merge-", 0).factory());
         node.rpc().handle(REWRITE, order -> {
             var write = new WriteHandle(

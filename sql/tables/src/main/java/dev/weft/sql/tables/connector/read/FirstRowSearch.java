@@ -15,8 +15,10 @@ import dev.weft.sql.tables.connector.handle.FirstRows.Order;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.read.DataFileReader;
+import dev.weft.sql.tables.parquet.read.DecodingMemory;
 import dev.weft.store.Store;
 import dev.weft.store.StoreException;
+import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
@@ -32,6 +34,7 @@ import io.trino.spi.type.TypeOperators;
 import io.trino.spi.type.TypeUtils;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -65,6 +68,16 @@ public final class FirstRowSearch {
     private static final long ROW_WORK = 4;
     private static final long OPENING_WORK = 128 << 10;
     private static final long KEYS_MAX = 100_000;
+
+    /** Texts may be a thousand times larger than they are stored. So many of their bytes count as one that is read. */
+    private static final long DECODED_BYTES_PER_WORK = 16;
+
+    /** The most that the texts among the best keys may take. */
+    private static final long KEY_BYTES_MAX = 4 << 20;
+
+    /** After this wait for memory, the scan does without the search. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
     private static final TypeOperators OPERATORS = new TypeOperators();
 
     private final Store store;
@@ -72,6 +85,7 @@ public final class FirstRowSearch {
     private final FirstRows wanted;
     private final List<FileColumn> columns;
     private final Predicate<ManifestEntry> scanned;
+    private final DecodingMemory.Booking memory = DecodingMemory.OF_NODE.book(PATIENCE);
     private long workLeft = WORK_MAX;
     private long conditionNanos;
     private boolean compiled;
@@ -89,12 +103,13 @@ public final class FirstRowSearch {
 
     /** Empty if it did not find enough rows. */
     public Optional<?> answer(ManifestTree manifests) {
-        try {
+        try (memory) {
             return wanted.order().isPresent()
                     ? leading(manifests, wanted.order().get())
                     : end(manifests);
         } catch (StoreException | TrinoException _) {
-            // The scan itself outlasts a node's absence, and reports a lost file or a row on which the condition fails.
+            // The scan itself outlasts a node's absence, counts its memory, and reports a lost file or a row on which
+            // the condition fails.
             return Optional.empty();
         }
     }
@@ -106,8 +121,10 @@ public final class FirstRowSearch {
         while (workLeft > 0 && files.next(scanned).orElse(null) instanceof ManifestEntry file) {
             RoaringBitmap deleted = deletedIn(file);
             try (DataFileReader rows = open(file, deleted, 0, file.ref().size(), predicate)) {
+                bookFor(rows);
                 while (isAffordable(rows) && rows.getNextSourcePage() instanceof SourcePage page) {
                     found += matches(page).length;
+                    chargeFor(page);
                     if (found >= wanted.count()) {
                         return Optional.of(new End(file.ref(), rows.startOfCurrentGroup() + 1));
                     }
@@ -147,8 +164,10 @@ public final class FirstRowSearch {
                     // Those that follow promise even less.
                     return;
                 }
+                bookFor(rows);
                 while (workLeft > 0 && rows.getNextSourcePage() instanceof SourcePage page) {
                     best.offer(page);
+                    chargeFor(page);
                 }
                 workLeft -= workOf(rows);
             }
@@ -175,6 +194,16 @@ public final class FirstRowSearch {
             workLeft = conditionNanos > CONDITION_NANOS_MAX ? 0 : workLeft;
         }
         return rows.build().toArray();
+    }
+
+    private void bookFor(DataFileReader rows) {
+        long bytes = DecodingMemory.READER_COPIES * rows.rowBytesMax();
+        memory.raiseTo(bytes + (wanted.order().isPresent() ? KEY_BYTES_MAX : 0));
+        DecodingMemory.requireRoom(bytes);
+    }
+
+    private void chargeFor(SourcePage decoded) {
+        workLeft -= decoded.getSizeInBytes() / DECODED_BYTES_PER_WORK;
     }
 
     private RoaringBitmap deletedIn(ManifestEntry file) {
@@ -228,6 +257,7 @@ public final class FirstRowSearch {
         private final Type type;
         private final MethodHandle comparison;
         private final PriorityQueue<Object> worstFirst = new PriorityQueue<>(this::compare);
+        private long textBytes;
 
         BestKeys(Order order) {
             this.order = order;
@@ -244,19 +274,28 @@ public final class FirstRowSearch {
                 return;
             }
             Block keys = page.getBlock(columns.indexOf(order.key().inFile()));
-            for (int index = 0; index < rows.length; index++) {
+            for (int index = 0; index < rows.length && textBytes <= KEY_BYTES_MAX; index++) {
                 // Rows often rise, and few are kept if the best come first.
                 int row = rows[order.descending() ? rows.length - 1 - index : index];
                 Object key = TypeUtils.readNativeValue(type, keys, row);
                 if (key != null
                         && !TypeUtils.isFloatingPointNaN(type, key)
                         && (!areEnough() || compare(key, worstFirst.element()) > 0)) {
-                    if (areEnough()) {
-                        worstFirst.remove();
-                    }
-                    worstFirst.add(key);
+                    keep(key);
                 }
             }
+        }
+
+        /** A text is copied, since it would keep its whole page. */
+        private void keep(Object key) {
+            if (areEnough() && worstFirst.remove() instanceof Slice displaced) {
+                textBytes -= displaced.length();
+            }
+            if (key instanceof Slice text) {
+                textBytes += text.length();
+                workLeft = textBytes > KEY_BYTES_MAX ? 0 : workLeft;
+            }
+            worstFirst.add(key instanceof Slice text ? text.copy() : key);
         }
 
         boolean areEnough() {

@@ -83,7 +83,9 @@ final class PendingFile implements AutoCloseable {
     }
 
     void add(Page page, int[] positions, int count) {
-        if (count == page.getPositionCount() && writer != null && page.getSizeInBytes() <= WHOLE_PAGE_BYTES_MAX) {
+        // One wide row is a batch already, and a copy of it would only take memory.
+        if (count == page.getPositionCount()
+                && (page.getSizeInBytes() <= WHOLE_PAGE_BYTES_MAX ? writer != null : count == 1)) {
             flush();
             strands.add(page);
         } else {

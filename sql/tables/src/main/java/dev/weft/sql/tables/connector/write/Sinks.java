@@ -1,16 +1,17 @@
 package dev.weft.sql.tables.connector.write;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.FileChanges.FileRows;
 import dev.weft.sql.tables.catalog.manifest.FileOrigin;
+import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
 import dev.weft.sql.tables.catalog.manifest.RowMoves;
 import dev.weft.sql.tables.catalog.manifest.TreeWriter;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.handle.WriteHandle;
-import dev.weft.sql.tables.parquet.FileColumn;
-import dev.weft.sql.tables.parquet.read.DataFileReader;
-import dev.weft.store.FileRef;
 import dev.weft.store.Store;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
@@ -26,9 +27,6 @@ import io.trino.spi.connector.ConnectorPageSinkProvider;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorTableCredentials;
 import io.trino.spi.connector.ConnectorTransactionHandle;
-import io.trino.spi.connector.MemoryContext;
-import io.trino.spi.connector.SourcePage;
-import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.Type;
 import java.util.Arrays;
@@ -79,38 +77,34 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, Writ
     }
 
     /**
-     * Copies the live rows of some files, in their order or the table's, into as few files as the layout allows.
+     * Copies the live rows of some files, in their order or the table's, into as few files as the layout allows. Those are read
+     * back, so that no fault of the writer or the reader can put unreadable or other rows in the place of sound ones.
      *
      * @param rowBytes the average size in memory of a row of the file that has the widest
      */
     public FileChanges rewrite(WriteHandle write, List<FileRows> files, long rowBytes, FileOrigin origin) {
-        List<FileColumn> columns = Stream.concat(
-                        write.columns().stream().map(WeftColumn::inFile), Stream.of(DataFileReader.ROW_ID))
-                .toList();
+        List<Type> types = write.columns().stream().map(WeftColumn::type).toList();
+        var copied = new RowDigest(types);
+        var readBack = new RowDigest(types);
         TableSink sink = sink(write);
         SortedRuns rows = sorted(write, List.of(BigintType.BIGINT), page -> sink.copy(page, origin));
-        try {
-            for (int input = 0; input < files.size(); input++) {
-                FileRef file = files.get(input).file();
-                try (var reader = new DataFileReader(
-                        store::read,
-                        file,
-                        files.get(input).rows().read(store),
-                        0,
-                        file.size(),
-                        columns,
-                        rowBytes,
-                        TupleDomain.all(),
-                        MemoryContext.NO_LIMIT)) {
-                    for (SourcePage page = reader.getNextSourcePage();
-                            page != null;
-                            page = reader.getNextSourcePage()) {
-                        rows.add(withSources(page.getPage(), input));
-                    }
-                }
+        try (var reader = new MergeReader(store, write, rowBytes)) {
+            for (int index = 0; index < files.size(); index++) {
+                int input = index;
+                reader.copy(files.get(input), page -> {
+                    copied.add(page);
+                    rows.add(withSources(page, input));
+                });
             }
             rows.flush();
-            return sink.finishFiles(files.stream().map(FileRows::file).toList());
+            FileChanges written =
+                    sink.finishFiles(files.stream().map(FileRows::file).toList());
+            manifests.files(written.added().stream().map(ManifestEntry::tree).toList()).stream(_ -> true)
+                    .forEach(output -> reader.read(new FileRows(output.ref(), DeletedRows.NONE), readBack::add));
+            checkState(
+                    readBack.value() == copied.value(),
+                    "A merged file is not read as it was written, so the old files stay");
+            return written;
         } finally {
             sink.abort();
         }

@@ -4,6 +4,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
 import com.google.common.collect.ListMultimap;
+import dev.weft.sql.spi.table.RowSizes;
 import dev.weft.sql.tables.parquet.BloomFilters;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.sql.tables.parquet.StoredType;
@@ -306,6 +307,17 @@ public final class DataFileReader implements ConnectorPageSource {
                                 .allMatch(wanted -> BloomFilters.hashesAlike(
                                         wanted.getKey(), wanted.getValue().getType())))
                         .build());
+    }
+
+    /** A bound on the size of these columns of a row, before any is read: no row is larger than its unpacked row group, or than may be stored. */
+    public long rowBytesMax() {
+        long largestGroup = groups.stream()
+                .mapToLong(group -> group.prunedBlockMetadata().getColumns().stream()
+                        .mapToLong(ColumnChunkMetadata::getTotalUncompressedSize)
+                        .sum())
+                .max()
+                .orElse(0);
+        return Math.min(largestGroup, RowSizes.ROW_BYTES_MAX);
     }
 
     public boolean hasGroups() {

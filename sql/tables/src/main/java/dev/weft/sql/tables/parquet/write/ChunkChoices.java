@@ -6,6 +6,7 @@ import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.trino.parquet.writer.valuewriter.ValuesWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
 
@@ -42,19 +43,42 @@ public enum ChunkChoices {
         if (this == FOR_LOOKUPS || firstPage.size() < SAMPLE_BYTES_MIN) {
             return false;
         }
-        var page = new ByteArrayOutputStream(Math.toIntExact(firstPage.size()));
-        firstPage.writeAllTo(page);
-        byte[] bytes = page.toByteArray();
+        var sample = new Tail(firstPage.size() - SAMPLE_BYTES_MAX);
+        firstPage.writeAllTo(sample);
+        byte[] bytes = sample.toByteArray();
         int snappy = sampled(SnappyCompressor.create(), bytes);
         int zstd = sampled(ZstdCompressor.create(), bytes);
-        return zstd <= SHARE_OF_SNAPPY_MAX * snappy
-                && snappy - zstd >= SAVED_SHARE_MIN * Math.min(bytes.length, SAMPLE_BYTES_MAX);
+        return zstd <= SHARE_OF_SNAPPY_MAX * snappy && snappy - zstd >= SAVED_SHARE_MIN * bytes.length;
     }
 
-    /** The sample is the page's end, since its start has the marks of NULLs. */
-    private static int sampled(Compressor compressor, byte[] page) {
-        int length = Math.min(page.length, SAMPLE_BYTES_MAX);
-        var packed = new byte[compressor.maxCompressedLength(length)];
-        return compressor.compress(page, page.length - length, length, packed, 0, packed.length);
+    private static int sampled(Compressor compressor, byte[] sample) {
+        var packed = new byte[compressor.maxCompressedLength(sample.length)];
+        return compressor.compress(sample, 0, sample.length, packed, 0, packed.length);
+    }
+
+    /** Keeps a page's end, since its start has the marks of NULLs. A page is as large as its widest value. */
+    private static final class Tail extends OutputStream {
+        private final ByteArrayOutputStream kept = new ByteArrayOutputStream();
+        private long toSkip;
+
+        Tail(long toSkip) {
+            this.toSkip = toSkip;
+        }
+
+        @Override
+        public void write(int oneByte) {
+            write(new byte[] {(byte) oneByte}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            int skipped = Math.clamp(toSkip, 0, length);
+            toSkip -= skipped;
+            kept.write(bytes, offset + skipped, length - skipped);
+        }
+
+        byte[] toByteArray() {
+            return kept.toByteArray();
+        }
     }
 }
