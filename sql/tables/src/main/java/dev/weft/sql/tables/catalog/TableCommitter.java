@@ -129,6 +129,9 @@ public final class TableCommitter {
                 name,
                 seen,
                 writer,
+                // An insert needs no layer of deleted rows, so it does not wait for one, nor fail with one that is
+                // lost.
+                root -> operation != TableOperation.INSERT || !root.isDeletions(),
                 (change, table, before) -> TableRules.commit(
                         lease.guardAndEnd(change),
                         name,
@@ -210,7 +213,7 @@ public final class TableCommitter {
 
     private boolean tryMerge(SchemaTableName name, Table seen, Lease lease, FileSwap swap, FileRef stepsFile) {
         AtomicBoolean merged = new AtomicBoolean();
-        commit(name, seen, writer(seen, lease), (change, table, before) -> {
+        commit(name, seen, writer(seen, lease), _ -> true, (change, table, before) -> {
             Optional<List<Subtree>> after = swap.in(before)
                     .filter(_ ->
                             table.current().definition().equals(seen.current().definition()));
@@ -233,13 +236,16 @@ public final class TableCommitter {
         void apply(Transaction.Builder change, Table table, List<Subtree> roots);
     }
 
-    private void commit(SchemaTableName name, Table seen, TreeWriter writer, Edit edit) {
+    /** @param joinable the roots that this commit may join with others */
+    private void commit(SchemaTableName name, Table seen, TreeWriter writer, Predicate<Subtree> joinable, Edit edit) {
         // Those who queue behind a commit that waits for a majority are waiting for it too.
         Deadline deadline = Deadline.after(PATIENCE);
         Runnable endTurn = awaitTurn(turns.get(seen.id()), deadline);
         try (PinnedSnapshot pin = patiently(deadline, store::pin)) {
-            Optional<TreeWriter.Merger> merger = writer.mergeCrowdedTier(
-                    TableRules.stillThere(pin.snapshot(), name, seen).current().roots());
+            Optional<TreeWriter.Merger> merger =
+                    writer.mergeCrowdedTier(TableRules.stillThere(pin.snapshot(), name, seen).current().roots().stream()
+                            .filter(joinable)
+                            .toList());
             Consumer<Transaction.Builder> rule = change -> {
                 Table table = TableRules.stillThere(change.snapshot(), name, seen);
                 List<Subtree> before = table.current().roots();

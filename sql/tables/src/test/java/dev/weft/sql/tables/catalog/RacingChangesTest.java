@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Sets;
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.FanOut;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
@@ -38,8 +40,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -139,6 +144,30 @@ final class RacingChangesTest {
                         .of(files.getFirst())
                         .read(store))
                 .isEqualTo(RoaringBitmap.bitmapOfRange(0, 70));
+    }
+
+    @Test
+    void manyReadersShareOneCopyOfFewLayersThoughTheCacheHoldsNone() {
+        insert(20_000, 6);
+        List<FileRef> files = filesOf(6);
+        IntStream.range(0, 5).forEach(row -> delete(files, RoaringBitmap.bitmapOf(row)));
+        List<Subtree> layers =
+                table().current().roots().stream().filter(Subtree::isDeletions).toList();
+        var loads = new AtomicInteger();
+        var uncached = new ManifestTree(
+                Reflection.newProxy(Store.class, (_, method, arguments) -> {
+                    loads.incrementAndGet();
+                    return method.invoke(store, arguments);
+                }),
+                0);
+        Queue<LiveRows> readers = new ConcurrentLinkedQueue<>();
+
+        FanOut.run(Collections.nCopies(8, layers), roots -> readers.add(uncached.liveRows(roots)));
+
+        assertThat(loads).hasValue(layers.size());
+        assertThat(layers).hasSizeLessThanOrEqualTo(3);
+        assertThat(files)
+                .allMatch(file -> readers.element().of(file).read(store).equals(RoaringBitmap.bitmapOfRange(0, 5)));
     }
 
     @Test

@@ -13,8 +13,11 @@ import java.util.stream.Stream;
  * A root that lists deleted rows, and its form on disk. A commit adds one, and so rewrites no manifest of files however scattered its rows
  * are. It names only files that its table has.
  */
-record DeletionLayer(Map<FileRef, Line> lines) {
+final class DeletionLayer {
     private static final int FORMAT = 1;
+
+    private final PackedLines packed;
+    private final Map<FileRef, Line> lines;
 
     /**
      * @param stored how many rows the file holds
@@ -33,11 +36,18 @@ record DeletionLayer(Map<FileRef, Line> lines) {
     /** @param lines one for each of the manifest's first children. The others are the packs */
     private record Content(int format, List<Line> lines) {}
 
+    DeletionLayer(Map<FileRef, Line> lines) {
+        this.packed = new PackedLines(lines);
+        this.lines = packed.asMap();
+    }
+
+    Map<FileRef, Line> lines() {
+        return lines;
+    }
+
     Manifest encode() {
-        Stream<FileRef> packs =
-                lines.values().stream().flatMap(line -> line.rows.packs()).distinct();
         return new Manifest(
-                Stream.concat(lines.keySet().stream(), packs).toList(),
+                Stream.concat(lines.keySet().stream(), packed.packs().stream()).toList(),
                 Json.pack(new Content(FORMAT, List.copyOf(lines.values()))));
     }
 
@@ -53,11 +63,7 @@ record DeletionLayer(Map<FileRef, Line> lines) {
         return lines.values().stream().mapToLong(line -> line.rows.count()).sum();
     }
 
-    /** Roughly how much heap it takes. */
     int heapBytes() {
-        return lines.values().stream()
-                .flatMap(line -> line.rows.bitmaps().stream())
-                .mapToInt(blob -> 320 + blob.inline().map(String::length).orElse(0))
-                .sum();
+        return packed.heapBytes();
     }
 }

@@ -1,11 +1,16 @@
 package dev.weft.sql.tables.catalog.manifest;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.weft.sql.tables.catalog.manifest.DeletionLayer.Line;
 import dev.weft.store.FileRef;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * Says which rows of a table's files live. Nothing else does: {@link ManifestTree.Cursor} passes every entry through {@link #applyTo},
@@ -36,20 +41,28 @@ public final class LiveRows {
         return rows;
     }
 
-    public List<Worn> files() {
-        return lines().entrySet().stream()
-                .map(file -> new Worn(
+    /** A view, which takes no memory for each file. */
+    public Collection<Worn> files() {
+        return Collections2.transform(
+                lines().entrySet(),
+                file -> new Worn(
                         file.getKey(),
                         file.getValue().rows(),
                         file.getValue().stored(),
-                        Instant.ofEpochSecond(file.getValue().since())))
-                .toList();
+                        Instant.ofEpochSecond(file.getValue().since())));
     }
 
+    /** A view of each file's lines in all layers, as one. */
     Map<FileRef, Line> lines() {
-        Map<FileRef, Line> all = new HashMap<>();
-        layers.forEach(layer -> layer.lines().forEach((file, line) -> all.merge(file, line, Line::and)));
-        return all;
+        Set<FileRef> files =
+                layers.stream().map(layer -> layer.lines().keySet()).reduce(Set.of(), Sets::union);
+        return Maps.asMap(
+                files,
+                file -> layers.stream()
+                        .map(layer -> layer.lines().get(file))
+                        .filter(Objects::nonNull)
+                        .reduce(Line::and)
+                        .orElseThrow());
     }
 
     /** Turns an entry as it is stored into the entry of the rows that live. Which files lie below a manifest is not known here. */

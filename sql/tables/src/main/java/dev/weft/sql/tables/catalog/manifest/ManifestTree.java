@@ -18,29 +18,22 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Reads the trees of manifests that list tables' files. Manifests never change, so they are cached by name. */
 public final class ManifestTree {
     private final Store store;
     private final Cache<FileRef, ManifestNode> cache;
-    private final Cache<FileRef, DeletionLayer> layers;
+    private final LayerCache layers;
 
     public ManifestTree(Store store, long cacheBytes) {
         this.store = store;
-        this.cache = cache(cacheBytes, 4, ManifestNode::heapBytes);
-        // A layer may be large, and a cache keeps nothing that is larger than one of its segments.
-        this.layers = cache(cacheBytes / 2, 1, DeletionLayer::heapBytes);
-    }
-
-    private static <T> Cache<FileRef, T> cache(long bytes, int segments, ToIntFunction<T> heapBytes) {
-        return CacheBuilder.newBuilder()
-                .concurrencyLevel(segments)
+        this.cache = CacheBuilder.newBuilder()
                 .expireAfterAccess(Store.CACHED_WHEN_IDLE)
-                .maximumWeight(bytes)
-                .<FileRef, T>weigher((_, value) -> heapBytes.applyAsInt(value))
+                .maximumWeight(cacheBytes)
+                .<FileRef, ManifestNode>weigher((_, node) -> node.heapBytes())
                 .build();
+        this.layers = new LayerCache(store, cacheBytes);
     }
 
     /** Lists the files below some roots, reading only the manifests that it must, and only as they are needed. */
@@ -83,12 +76,7 @@ public final class ManifestTree {
     }
 
     DeletionLayer readLayer(Subtree root) {
-        DeletionLayer layer = layers.getIfPresent(root.ref());
-        if (layer == null) {
-            layer = DeletionLayer.decode(store.readManifest(root.ref()));
-            layers.put(root.ref(), layer);
-        }
-        return layer;
+        return layers.get(root.ref());
     }
 
     Subtree write(Lease lease, CopyPlacement placement, DeletionLayer layer) {

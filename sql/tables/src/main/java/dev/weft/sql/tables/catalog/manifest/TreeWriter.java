@@ -9,9 +9,10 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import java.math.RoundingMode;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,6 +23,9 @@ public final class TreeWriter {
     static final int FANOUT = 512;
     /** Roots of about the same size are merged when there are this many, so each entry is rewritten only a few times. */
     private static final int ROOTS_PER_TIER = 8;
+
+    /** Beyond this, a table's layers have no more than twice the lines of their largest, so their memory goes by its files. */
+    private static final int UNJOINED_LINES_MAX = 50_000;
 
     /** How many bytes of bitmaps a root of deleted rows holds itself, and how many a writer sends to the gateway. */
     private static final long LAYER_BYTES_MAX = 4 << 20;
@@ -78,12 +82,15 @@ public final class TreeWriter {
 
     /** Writes a root that lists deleted rows, of which there is at least one. */
     Subtree layer(Map<FileRef, Line> lines) {
-        Map<FileRef, DeletedRows> joined =
-                new HashMap<>(Maps.transformValues(lines, line -> line.rows().joined()));
-        Map<FileRef, Line> written = new HashMap<>();
-        packed(joined, LAYER_BYTES_MAX)
-                .forEach((file, rows) -> written.put(file, lines.get(file).with(rows)));
-        return manifestTree.write(lease, placement, new DeletionLayer(written));
+        Map<FileRef, Line> joined = new DeletionLayer(Maps.transformValues(
+                        lines, line -> line.with(line.rows().joined())))
+                .lines();
+        Map<FileRef, DeletedRows> rows = packed(Maps.transformValues(joined, Line::rows), LAYER_BYTES_MAX);
+        return manifestTree.write(
+                lease,
+                placement,
+                new DeletionLayer(Maps.transformEntries(
+                        joined, (file, line) -> line.with(Objects.requireNonNull(rows.get(file))))));
     }
 
     private DistinctCounts distinctIn(List<Subtree> roots) {
@@ -92,7 +99,17 @@ public final class TreeWriter {
                 .toList());
     }
 
+    /** Joins the roots of the most crowded tier, or all layers of deleted rows if they name the same files too often. */
     public Optional<Merger> mergeCrowdedTier(List<Subtree> roots) {
+        List<Subtree> layers = roots.stream().filter(Subtree::isDeletions).toList();
+        long files = roots.stream().mapToLong(Subtree::files).sum();
+        LongSummaryStatistics lines = layers.stream()
+                .mapToLong(layer ->
+                        layer.named().map(named -> (long) named.count()).orElse(Math.min(files, -layer.rows())))
+                .summaryStatistics();
+        if (lines.getSum() > Math.max(UNJOINED_LINES_MAX, 2 * Math.max(0, lines.getMax()))) {
+            return Optional.of(new Merger(layers, joined(layers)));
+        }
         Map<Integer, List<Subtree>> tiers = roots.stream().collect(Collectors.groupingBy(TreeWriter::tier));
         return tiers.values().stream()
                 .filter(tier -> tier.size() >= ROOTS_PER_TIER)
@@ -120,10 +137,11 @@ public final class TreeWriter {
     public Optional<Subtree> without(Subtree root, Predicate<FileRef> files, Predicate<ManifestEntry> filter) {
         if (root.isDeletions()) {
             Map<FileRef, Line> lines = manifestTree.readLayer(root).lines();
-            Map<FileRef, Line> kept = Maps.filterKeys(lines, file -> !files.test(file));
-            return kept.size() == lines.size()
-                    ? Optional.of(root)
-                    : Optional.of(kept).filter(some -> !some.isEmpty()).map(this::layer);
+            long going = lines.keySet().stream().filter(files).count();
+            if (going == 0 || going == lines.size()) {
+                return Optional.of(root).filter(_ -> going == 0);
+            }
+            return Optional.of(layer(Maps.filterKeys(lines, file -> !files.test(file))));
         }
         return without(new ManifestEntry(root, 0, 0, Map.of()), files, filter).map(ManifestEntry::tree);
     }

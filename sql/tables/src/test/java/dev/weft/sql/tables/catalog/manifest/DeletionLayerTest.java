@@ -26,6 +26,6 @@ final class DeletionLayerTest {
         assertThat(Json.unpack(stored.payload(), JsonNode.class).toString())
                 .contains(":\"" + PACK + "\",")
                 .doesNotContain(DATA.toString());
-        assertThat(DeletionLayer.decode(stored)).isEqualTo(layer);
+        assertThat(DeletionLayer.decode(stored).lines()).isEqualTo(Map.of(DATA, new DeletionLayer.Line(rows, 9, 1)));
     }
 }
