@@ -155,3 +155,20 @@ SELECT * FROM counted ORDER BY k;
 > 3 | 0
 > 3 | 0
 > 4 | 40
+
+-- A join's key needs no order.
+CREATE TABLE by_json AS SELECT CAST(n AS json) k, 0 v FROM UNNEST(sequence(1, 3)) t(n);
+> changed: 3
+CREATE TABLE json_keys AS SELECT n, CAST(n AS json) k FROM UNNEST(ARRAY[1, 2, 9]) t(n);
+> changed: 3
+MERGE INTO by_json t USING json_keys s ON t.k = s.k WHEN MATCHED THEN UPDATE SET v = 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 5);
+> changed: 3
+UPDATE by_json SET v = v + 10 WHERE k IN (SELECT k FROM json_keys WHERE n < 3);
+> changed: 2
+DELETE FROM by_json WHERE k IN (SELECT k FROM json_keys WHERE n < 2);
+> changed: 1
+SELECT CAST(k AS integer) k, v FROM by_json ORDER BY 1;
+> k | v
+> 2 | 11
+> 3 | 0
+> 9 | 5

@@ -11,6 +11,9 @@ import dev.weft.store.Store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Finds out whether other statements have added or deleted rows on which a DELETE, UPDATE or MERGE depends. */
@@ -48,18 +51,31 @@ final class RivalChanges {
                 .definition()
                 .essentials()
                 .equals(seen.current().definition().essentials());
+        Predicate<ManifestEntry> bounds = boundsIn(now.current().definition());
         List<Subtree> from = seen.current().roots();
         for (RecentMerge merge : merges) {
-            if (differ(from, merge.before(), readable)) {
+            if (differ(from, merge.before(), bounds, readable)) {
                 return true;
             }
             from = merge.after();
         }
-        return differ(from, now.current().roots(), readable);
+        return differ(from, now.current().roots(), bounds, readable);
     }
 
-    private boolean differ(List<Subtree> earlier, List<Subtree> later, boolean readable) {
-        TreeDifference files = TreeDifference.between(manifests, earlier, later, condition);
+    /** The bounds of a column that has been widened may lie between or beyond the values of the statement's type, so they rule out no file. */
+    private Predicate<ManifestEntry> boundsIn(TableDefinition now) {
+        Set<String> widened = seen.current().definition().columns().stream()
+                .filter(old -> now.columns().stream()
+                        .anyMatch(column -> column.field().equals(old.field())
+                                && !column.type().equals(old.type())))
+                .map(TableColumn::field)
+                .collect(Collectors.toSet());
+        return widened.isEmpty() ? condition : entry -> condition.test(entry.withoutBoundsOf(widened));
+    }
+
+    private boolean differ(
+            List<Subtree> earlier, List<Subtree> later, Predicate<ManifestEntry> bounds, boolean readable) {
+        TreeDifference files = TreeDifference.between(manifests, earlier, later, bounds);
         if (files.added().stream().anyMatch(file -> !readable || mayMatchLiveRows(file))) {
             return true;
         }
@@ -72,7 +88,7 @@ final class RivalChanges {
         }
         LiveRows after = manifests.liveRows(later);
         return !later.stream().filter(Subtree::isDeletions).allMatch(earlier::contains)
-                && manifests.files(earlier).stream(condition)
+                && manifests.files(earlier).stream(bounds)
                         .filter(file ->
                                 after.of(file.ref()).count() > file.deleted().count())
                         .anyMatch(file -> !readable || mayMatchLostRows(file, after));

@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.catalog;
 
+import static io.trino.spi.type.DoubleType.DOUBLE;
+import static io.trino.spi.type.RealType.REAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +11,7 @@ import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.sql.tables.catalog.Relation.Table;
+import dev.weft.sql.tables.catalog.manifest.ColumnSummary;
 import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.DistinctCounts;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
@@ -29,6 +32,10 @@ import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.Domain;
+import io.trino.spi.predicate.Range;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.predicate.ValueSet;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -330,6 +337,40 @@ final class RacingChangesTest {
         FileRef file = files(seen.current().roots()).getFirst().ref();
         delete(List.of(file), RoaringBitmap.bitmapOf(1));
         assertConflict(seen, new FileRows(file, DeletedRows.of(RoaringBitmap.bitmapOf(2))), true);
+    }
+
+    /** The rival's value lies above 1, and its nearest REAL is 1. */
+    @Test
+    void aChangeFailsForAMatchingRowThatItsNarrowerTypeCannotTellApart() {
+        retype("real");
+        insert(1, 5);
+        Table seen = table();
+        FileRef own = filesOf(5).getFirst();
+        retype("double");
+        leased(lease -> {
+            var above = ColumnSummary.between(DOUBLE, Math.nextUp(1.0), Math.nextUp(1.0), 1, 0, 8);
+            var rival = ManifestEntry.ofFile(file(lease, List.of(newRow())).ref(), 1, 0, Map.of("x", above));
+            committer.change(
+                    NAME,
+                    table(),
+                    TableOperation.CHANGE,
+                    lease,
+                    new FileChanges(List.of(rival), DistinctCounts.NONE, List.of()),
+                    List.of());
+        });
+        var aboveOne = Domain.create(ValueSet.ofRanges(Range.greaterThan(REAL, (long) Float.floatToIntBits(1))), false);
+        var filter = new FileFilter(seen.current().definition(), TupleDomain.withColumnDomains(Map.of("x", aboveOne)));
+        var changes = new FileChanges(List.of(), DistinctCounts.NONE, List.of(own));
+
+        assertThatThrownBy(() -> leased(lease ->
+                        committer.change(NAME, seen, TableOperation.CHANGE, lease, changes, List.of(filter::test))))
+                .hasMessageContaining("changed or added matching rows");
+    }
+
+    private void retype(String type) {
+        var column = new TableColumn("x", "x", type, true, Optional.empty());
+        committer.redefine(
+                NAME, table(), new TableDefinition(List.of(column), List.of(), List.of(), 1, Optional.empty()));
     }
 
     /** The statement's condition matches every row. */

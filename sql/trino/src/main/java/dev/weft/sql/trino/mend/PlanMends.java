@@ -446,7 +446,7 @@ public final class PlanMends {
                 : EqualityMends.unlessTwinsMerge((Optional<?>) original.invoke(visitor, aggregation, context));
     }
 
-    /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. And a range of arrays or rows may end in one that holds a NULL or a NaN. */
+    /** The keys of a join would be turned into values of CHAR as if the cast to VARCHAR padded, but it trims. And a range of arrays or rows may end in one that holds a NULL or a NaN. A type without an order has no ranges at all. */
     @Fault(
             is = "A join of `CHAR` to `VARCHAR`, or of arrays or rows that hold a NULL or a NaN, loses rows",
             cure = "The keys of such a join filter no scan",
@@ -455,6 +455,7 @@ public final class PlanMends {
     public static boolean canFilterByKeys(MethodHandle original, Object rewriter, Expression key) throws Throwable {
         return !(key instanceof Cast cast && cast.expression().type() instanceof CharType)
                 && !Equality.canBeUnknown(key.type())
+                && key.type().isOrderable()
                 && (boolean) original.invoke(rewriter, key);
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.catalog.manifest;
 
+import com.google.common.collect.Maps;
 import dev.weft.store.FileRef;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One line of a manifest: enough about a file, or about another manifest, to skip it. Most files hold one partition, so their
@@ -115,6 +117,11 @@ public record ManifestEntry(
     /** Whether its count of rows is that of those that live. */
     public boolean knowsRows() {
         return exact || !ref().manifest();
+    }
+
+    public ManifestEntry withoutBoundsOf(Set<String> fields) {
+        Map<String, ColumnSummary> others = Maps.filterKeys(columns, field -> !fields.contains(field));
+        return new ManifestEntry(tree, firstBucket, lastBucket, others, unfinished, origin, deleted, exact);
     }
 
     ManifestEntry without(DeletedRows rows) {

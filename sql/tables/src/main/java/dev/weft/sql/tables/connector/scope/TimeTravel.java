@@ -1,6 +1,7 @@
 package dev.weft.sql.tables.connector.scope;
 
 import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
+import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
@@ -48,12 +49,19 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
             throw inDoubt();
         }
         checkNotBackdated(history, found, moment, now);
-        return found.number() < table.current().number() || scope.isInternal()
-                ? found
-                : committedMeanwhile(
-                                notAfterTheSnapshot(moment, now),
-                                (later, version) -> checkNotBackdated(later, version, moment, now))
-                        .orElse(found);
+        if (found.number() < table.current().number() || scope.isInternal()) {
+            return found;
+        }
+        Instant asked = notAfterTheSnapshot(moment, now);
+        if (scope.spansStatements() && asked.isBefore(moment)) {
+            return found;
+        }
+        Optional<TableVersion> later =
+                committedMeanwhile(asked, (newer, version) -> checkNotBackdated(newer, version, moment, now));
+        if (scope.spansStatements() && later.isPresent()) {
+            throw underWay();
+        }
+        return later.orElse(found);
     }
 
     /** @param earlier any time that the catalog has shown */
@@ -159,6 +167,14 @@ record TimeTravel(ConnectorScope scope, TableListings listings, SchemaTableName 
                         .filter(dropped -> isSame.test(dropped.table()))
                         .findAny()
                         .map(dropped -> dropped.whole(later, listings.store())));
+    }
+
+    /** The one answer would be another than that moment has elsewhere, and the other would pass the transaction's snapshot. */
+    private TrinoException underWay() {
+        return new TrinoException(
+                TRANSACTION_CONFLICT,
+                "A commit to '%s' of that time was still under way when this transaction began; read it in a new transaction"
+                        .formatted(name));
     }
 
     private TrinoException inDoubt() {

@@ -101,6 +101,19 @@ final class TimeTravelTest {
         assertThat(statement.find(NAME, OptionalLong.of(2))).isPresent();
     }
 
+    @Test
+    void aTransactionReadsNothingBeyondItsSnapshot() {
+        commitAt(-50);
+        var scope = new ConnectorScope(store);
+        scope.allowManyStatements();
+        NameResolver transaction = begin(scope);
+        commitAt(-10);
+
+        assertThat(IntStream.of(-15, 40).mapToObj(minute -> versionAt(transaction, minute)))
+                .containsExactly(1L, 1L);
+        assertThatThrownBy(() -> versionAt(transaction, -5)).hasMessageContaining("still under way");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void soItDoesIfTheTableHasSinceBeenRenamedOrDropped(boolean isDropped) {
@@ -162,7 +175,10 @@ final class TimeTravelTest {
     }
 
     private NameResolver begin() {
-        var scope = new ConnectorScope(store);
+        return begin(new ConnectorScope(store));
+    }
+
+    private NameResolver begin(ConnectorScope scope) {
         var _ = scope.snapshot();
         return new NameResolver(
                 scope, List.of(), new TableListings(node.catalog(), store, new ManifestTree(store, 0), RETENTION));
