@@ -153,9 +153,12 @@ public final class BackgroundMerges implements AutoCloseable {
                             IDLE_FACTOR * (node.clock().nanos() - start),
                             PAUSE.toNanos() * table.current().files() / 2000));
                 }
-                if (rounds.stream().anyMatch(round -> round.filesRead() > 0)) {
+                if (rounds.stream().anyMatch(round -> !round.read().isEmpty())) {
                     backoff = PAUSE;
                     return Duration.ZERO;
+                }
+                if (rounds.stream().anyMatch(TableMerger.Round::failedAnew)) {
+                    return PAUSE;
                 }
             } catch (RuntimeException e) {
                 warn(name, e);

@@ -13,6 +13,7 @@ import io.airlift.slice.XxHash64;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,16 @@ final class MergePlanner {
         return manifests.liveRows(table.roots()).files().stream()
                 .filter(test)
                 .map(LiveRows.Worn::file)
+                .collect(Collectors.toSet());
+    }
+
+    /** The files with deleted rows that merges have made since an earlier state of the table, from rows that it had. */
+    Set<FileRef> wornSince(TableVersion earlier, TableVersion table) {
+        Set<FileRef> worn = new HashSet<>(worn(table, _ -> true));
+        manifests.files(earlier.roots()).stream(_ -> true).forEach(old -> worn.remove(old.ref()));
+        return manifests.files(table.roots()).stream(entry -> entry.ref().manifest() || worn.contains(entry.ref()))
+                .filter(file -> file.origin().version() <= earlier.number())
+                .map(ManifestEntry::ref)
                 .collect(Collectors.toSet());
     }
 

@@ -4,41 +4,33 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.base.Heap;
-import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.sql.tables.catalog.Relation.Table;
 import dev.weft.sql.tables.catalog.TableCommitter;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableRules;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
-import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
-import dev.weft.sql.tables.catalog.manifest.FileOrigin;
 import dev.weft.sql.tables.catalog.manifest.ManifestEntry;
 import dev.weft.sql.tables.connector.handle.WeftColumn;
 import dev.weft.sql.tables.connector.merge.MergePolicy.Urge;
 import dev.weft.sql.tables.connector.write.Sinks;
 import dev.weft.store.FileRef;
-import dev.weft.store.LostFileException;
 import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
-import dev.weft.store.StoreException;
-import dev.weft.store.UnreadableFileException;
 import io.trino.spi.connector.SchemaTableName;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Merges a table's small files, and folds deletions into its files, in rounds. A round is a bounded number of steps that run side by side, and one commit. */
 public final class TableMerger implements AutoCloseable {
@@ -48,13 +40,11 @@ public final class TableMerger implements AutoCloseable {
     /** The heap for each file that is planned at once, which takes about a twentieth of it. */
     private static final int HEAP_BYTES_PER_FILE = 8 << 10;
 
-    /** How many rounds in a row may come to nothing before {@code optimize} gives up. */
-    private static final int VAIN_ROUNDS_MAX = 6;
-
     private final Store store;
     private final TableCommitter committer;
     private final MergePlanner planner;
     private final MergeWorkers workers;
+    private final FailedFiles failed;
 
     /** Every node needs one, since it also serves the steps that gateways send. */
     public TableMerger(
@@ -64,60 +54,28 @@ public final class TableMerger implements AutoCloseable {
             Function<TableDefinition, List<WeftColumn>> columns) {
         this.store = sinks.store();
         this.committer = committer;
-        this.planner = new MergePlanner(sinks.manifests(), (int) Math.min(Heap.BYTES / HEAP_BYTES_PER_FILE, 250_000));
+        int filesMax = (int) Math.min(Heap.BYTES / HEAP_BYTES_PER_FILE, 250_000);
+        this.planner = new MergePlanner(sinks.manifests(), filesMax);
+        this.failed = new FailedFiles(node.clock(), filesMax);
         this.workers = new MergeWorkers(node, sinks, columns);
     }
 
-    /** @param failure why a step could not be carried out. One that merely lost a file to a user's statement has not failed */
-    record Round(int planned, long filesRead, long filesWritten, Optional<ClusterException> failure) {}
+    /**
+     * @param planned how many steps the table was due, also those that this round left for later
+     * @param read the files that it has replaced
+     * @param failure why a step could not be carried out. One that merely lost a file to a user's statement has not failed
+     * @param failedAnew whether one failed whose files had not before, so that the next round takes others
+     */
+    record Round(
+            int planned,
+            List<FileRef> read,
+            long filesWritten,
+            Optional<ClusterException> failure,
+            boolean failedAnew) {}
 
     /** Folds the deletions and merges the small files that a table had when a statement saw it, and returns how many files it read and wrote. */
     public Map<String, Long> optimize(SchemaTableName name, Table seen) {
-        long read = 0;
-        long written = 0;
-        Predicate<UnfinishedFile> old =
-                file -> file.origin().version() <= seen.current().number();
-        Set<FileRef> worn = planner.worn(seen.current(), _ -> true);
-        List<Supplier<Round>> parts = new ArrayList<>();
-        // Folding and dealing come first, since they add to the buckets' chains.
-        parts.add(() -> fold(name, seen, worn));
-        parts.add(() ->
-                round(name, seen, Urge.ASKED, old.and(file -> file.origin().kind() != FileOrigin.Kind.DEALT)));
-        planner.slices(seen.current(), worn.size())
-                .forEach(slice -> parts.add(() -> round(name, seen, Urge.ASKED, old.and(slice::has))));
-        for (Supplier<Round> part : parts) {
-            for (int vain = 0; vain < VAIN_ROUNDS_MAX; ) {
-                Round round = part.get();
-                if (round.planned() == 0) {
-                    break;
-                }
-                read += round.filesRead();
-                written += round.filesWritten();
-                vain = round.filesRead() == 0 ? vain + 1 : 0;
-                if (round.failure().isPresent()) {
-                    awaitRecovery(round.failure().get(), vain);
-                }
-            }
-        }
-        return Map.of("files_read", read, "files_written", written);
-    }
-
-    private static void awaitRecovery(ClusterException failure, int vainRounds) {
-        String message = failure.getMessage() + "; no row was changed";
-        if (is(failure, LostFileException.class)) {
-            throw WeftError.FILE_LOST.withoutRestart(message, failure);
-        }
-        if (vainRounds == VAIN_ROUNDS_MAX) {
-            WeftError unwritten =
-                    is(failure, StoreException.class) ? WeftError.CANNOT_STORE_FILES : WeftError.NODE_FAILED;
-            throw (is(failure, UnreadableFileException.class) ? WeftError.FILE_UNAVAILABLE : unwritten)
-                    .withoutRestart(message, failure);
-        }
-        LockSupport.parkNanos(Duration.ofMillis(500L * vainRounds).toNanos());
-    }
-
-    private static boolean is(ClusterException failure, Class<? extends Throwable> type) {
-        return failure instanceof RemoteFailure remote && remote.is(type);
+        return new Optimization(this, planner, name, seen).run();
     }
 
     List<MergePlanner.Slice> slices(Table table) {
@@ -131,45 +89,67 @@ public final class TableMerger implements AutoCloseable {
     }
 
     Round fold(SchemaTableName name, Table seen, Set<FileRef> files) {
-        return round(name, seen, table -> planner.folds(table, files));
+        return round(name, seen, table -> planner.folds(table, files), failed::due);
     }
 
     Round round(SchemaTableName name, Table seen, Urge urge, Predicate<UnfinishedFile> among) {
-        return round(name, seen, table -> planner.steps(table, urge, among));
+        return round(name, seen, table -> planner.steps(table, urge, among), failed::due);
     }
 
-    /** Plans and carries out one round, on the table as it is now. */
-    private Round round(SchemaTableName name, Table seen, Function<TableVersion, List<MergeStep>> plan) {
+    /**
+     * Plans and carries out one round, on the table as it is now.
+     *
+     * @param choice says which of the planned steps may run, and in what order
+     */
+    Round round(
+            SchemaTableName name,
+            Table seen,
+            Function<TableVersion, List<MergeStep>> plan,
+            UnaryOperator<List<MergeStep>> choice) {
+        return onCurrent(name, seen, table -> {
+            List<MergeStep> planned = plan.apply(table.current());
+            List<MergeStep> steps =
+                    firstOf(choice.apply(planned), table.current().definition());
+            return steps.isEmpty()
+                    ? new Round(planned.size(), List.of(), 0, Optional.empty(), false)
+                    : run(name, table, steps, planned.size());
+        });
+    }
+
+    /** Does some work on the table as it is now, whose files stay meanwhile. */
+    <T> T onCurrent(SchemaTableName name, Table seen, Function<Table, T> work) {
         try (PinnedSnapshot pin = store.pin()) {
             pin.keepOnly(Set.of(Tables.key(name)));
-            Table table = TableRules.stillThere(pin.snapshot(), name, seen);
-            List<MergeStep> steps =
-                    firstOf(plan.apply(table.current()), table.current().definition());
-            return steps.isEmpty() ? new Round(0, 0, 0, Optional.empty()) : run(name, table, steps);
+            return work.apply(TableRules.stillThere(pin.snapshot(), name, seen));
         }
     }
 
-    private Round run(SchemaTableName name, Table table, List<MergeStep> steps) {
+    private Round run(SchemaTableName name, Table table, List<MergeStep> steps, int planned) {
         try (OpenLease open = store.openLease("merging files of " + name)) {
             Queue<FileChanges> done = new ConcurrentLinkedQueue<>();
             Queue<ClusterException> failures = new ConcurrentLinkedQueue<>();
+            var failedAnew = new AtomicBoolean();
             FanOut.run(steps, step -> {
                 try {
                     done.add(workers.run(name, table, open.lease(), step));
                 } catch (ClusterException e) {
                     failures.add(e);
+                    if (failed.note(step)) {
+                        failedAnew.set(true);
+                    }
                 }
             });
             Predicate<ManifestEntry> among = steps.getFirst().folds() ? _ -> true : entry -> entry.unfinished() > 0;
             List<FileChanges> merged = committer.merge(name, table, open.lease(), List.copyOf(done), among);
             return new Round(
-                    steps.size(),
-                    merged.stream().mapToLong(step -> step.removed().size()).sum(),
+                    planned,
+                    merged.stream().flatMap(step -> step.removed().stream()).toList(),
                     merged.stream()
                             .flatMap(step -> step.added().stream())
                             .mapToLong(entry -> entry.tree().files())
                             .sum(),
-                    Optional.ofNullable(failures.peek()));
+                    Optional.ofNullable(failures.peek()),
+                    failedAnew.get());
         }
     }
 
