@@ -79,5 +79,6 @@ final class ChangeSink implements ConnectorMergeSink {
     @Override
     public void abort() {
         sink.abort();
+        executor.execute(newRows::discard);
     }
 }

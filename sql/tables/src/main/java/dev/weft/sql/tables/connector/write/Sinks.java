@@ -2,6 +2,7 @@ package dev.weft.sql.tables.connector.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.manifest.DeletedRows;
 import dev.weft.sql.tables.catalog.manifest.FileChanges;
 import dev.weft.sql.tables.catalog.manifest.FileChanges.FileRows;
@@ -129,7 +130,8 @@ public record Sinks(Store store, ManifestTree manifests, Executor executor, Writ
                 write.definition().sortingFields().stream()
                         .mapToInt(write.definition()::indexOf)
                         .toArray(),
-                memory.bytesEach() / 2,
+                memory,
+                write.operation() == TableOperation.CHANGE,
                 out);
     }
 

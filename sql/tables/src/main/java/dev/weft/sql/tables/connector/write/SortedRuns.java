@@ -21,17 +21,22 @@ import java.util.function.Consumer;
 /** Sorts the rows of a merge or a correction by the table's sorting columns, as many at a time as fit in memory. The engine sorts those of an insert. */
 final class SortedRuns {
     private static final TypeOperators OPERATORS = new TypeOperators();
+    private static final long RUN_BYTES_MIN = 1 << 20;
 
     private final List<Type> types;
     private final int[] keys;
     private final List<MethodHandle> orders;
-    private final long heapBytesMax;
+    private final WriterMemory memory;
+    private final boolean yields;
     private final Consumer<Page> out;
     private final List<Page> pages = new ArrayList<>();
     private long heapBytes;
 
-    /** @param types of all channels, which move with their rows */
-    SortedRuns(List<Type> types, int[] keys, long heapBytesMax, Consumer<Page> out) {
+    /**
+     * @param types of all channels, which move with their rows
+     * @param yields whether its runs get shorter when the node has many writers. Merges are few, and their runs last
+     */
+    SortedRuns(List<Type> types, int[] keys, WriterMemory memory, boolean yields, Consumer<Page> out) {
         this.types = types;
         this.keys = keys;
         this.orders = Arrays.stream(keys)
@@ -40,23 +45,25 @@ final class SortedRuns {
                         SortOrder.ASC_NULLS_LAST,
                         simpleConvention(FAIL_ON_NULL, BLOCK_POSITION, BLOCK_POSITION)))
                 .toList();
-        this.heapBytesMax = heapBytesMax;
+        this.memory = memory;
+        this.yields = yields;
         this.out = out;
     }
 
-    void add(Page page) {
+    synchronized void add(Page page) {
         if (keys.length == 0) {
             out.accept(page);
             return;
         }
         pages.add(page);
-        heapBytes += page.getRetainedSizeInBytes() + 2L * Long.BYTES * page.getPositionCount();
-        if (heapBytes >= heapBytesMax) {
+        hold(heapBytes + page.getRetainedSizeInBytes() + 2L * Long.BYTES * page.getPositionCount());
+        if (heapBytes >= memory.bytesEach() / 2
+                || (yields && heapBytes >= RUN_BYTES_MIN && memory.isCrowdedBy(heapBytes))) {
             flush();
         }
     }
 
-    void flush() {
+    synchronized void flush() {
         var places = new LongArrayList(
                 pages.stream().mapToInt(Page::getPositionCount).sum());
         for (int page = 0; page < pages.size(); page++) {
@@ -79,8 +86,20 @@ final class SortedRuns {
                 sorted.reset();
             }
         }
+        discard();
+    }
+
+    /** Lets go of the rows that wait. */
+    synchronized void discard() {
         pages.clear();
-        heapBytes = 0;
+        hold(0);
+    }
+
+    private void hold(long bytes) {
+        if (yields) {
+            memory.change(heapBytes, bytes);
+        }
+        heapBytes = bytes;
     }
 
     private int compare(long left, long right) {
