@@ -18,8 +18,14 @@ import java.util.logging.Logger;
 /** Sends every library's logging, and the standard streams, to one bounded file. */
 final class NodeLog {
     /** The libraries whose logging, at its usual level, would bury what the node has to say. */
-    private static final List<String> TALKATIVE =
-            List.of("org.apache.ratis", "org.eclipse.jetty", "org.hibernate", "io.airlift", "io.trino", "Bootstrap");
+    private static final List<String> TALKATIVE = List.of(
+            "org.apache.parquet",
+            "org.apache.ratis",
+            "org.eclipse.jetty",
+            "org.hibernate",
+            "io.airlift",
+            "io.trino",
+            "Bootstrap");
 
     private NodeLog() {}
 

@@ -8,6 +8,7 @@ import dev.weft.harness.Sql;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,5 +89,16 @@ final class BloomFiltersTest {
 
     private static String key(String column, Object id) {
         return KEYS.get(column).formatted(id);
+    }
+
+    @Test
+    void moreFiltersThanAWriterCanHoldAreRefused() {
+        List<String> names =
+                IntStream.rangeClosed(0, 64).mapToObj(number -> "c" + number).toList();
+
+        assertThatThrownBy(() ->
+                        sql.execute("CREATE TABLE overfiltered (%s bigint) WITH (bloom_filter_columns = ARRAY['%s'])"
+                                .formatted(String.join(" bigint, ", names), String.join("', '", names))))
+                .hasMessageContaining("up to 64 columns");
     }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -112,6 +114,35 @@ final class ConcurrentWritesTest {
             });
             assertThat(sql.rows("SELECT count(*), count(DISTINCT k), min(n), max(n) FROM t"))
                     .containsExactly(List.of(2L * CLIENTS, 2L * CLIENTS, 2, 2));
+        }
+    }
+
+    @Test
+    void aConditionWithTryConflictsOnlyWithRowsThatItMatches() {
+        updateRow5BesideChangesOfRow9("tried", "try(CAST(code AS bigint)) = 5");
+    }
+
+    @Test
+    @KnownBug(value = "not-in-conflicts-with-any-change", failsWith = "changed or added matching rows")
+    void soDoesOneWithNotIn() {
+        updateRow5BesideChangesOfRow9("excluded", "id NOT IN (SELECT n FROM UNNEST(sequence(1, 9)) s(n) WHERE n <> 5)");
+    }
+
+    /** Repeats the update until it has surely overlapped a whole change of the other row. */
+    private void updateRow5BesideChangesOfRow9(String schema, String condition) {
+        try (Sql slow = cluster.connectToNewSchema(schema);
+                Sql quick = connect(0)) {
+            slow.execute(
+                    "CREATE TABLE t AS SELECT id, CAST(id AS varchar) code, BIGINT '0' v FROM UNNEST(sequence(1, 9)) s(id)");
+            for (long rivals = 0, work = 20_000_000; rivals < 5; work *= 2) {
+                String update = "UPDATE t SET v = (SELECT max(n %% 7) FROM TABLE(sequence(1, %d)) s(n)) WHERE %s"
+                        .formatted(work, condition);
+                var updated = CompletableFuture.supplyAsync(() -> slow.execute(update), Thread::startVirtualThread);
+                for (rivals = 0; !updated.isDone(); rivals++) {
+                    quick.execute("UPDATE %s.t SET v = v + 1 WHERE id = 9".formatted(schema));
+                }
+                assertThat(updated.join()).isOne();
+            }
         }
     }
 

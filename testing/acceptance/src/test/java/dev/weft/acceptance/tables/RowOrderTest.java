@@ -9,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,20 @@ final class RowOrderTest {
 
         assertThat(rowsReadFor("created", 500_000)).isLessThan(3 * GROUP_ROWS);
         assertThat(rowsReadFor("inserted", 500_000)).isLessThan(3 * GROUP_ROWS);
+    }
+
+    /** A page has one such row, and the ids leap from each to the next. */
+    @Test
+    void wideRowsKeepTheOrderOfAnOrderBy() {
+        String rows = """
+                SELECT to_hex(md5(to_big_endian_64(id))) name, id, rpad(CAST(id AS varchar), 600000, 'x') front, rpad(CAST(id AS varchar), 600000, 'y') back
+                FROM UNNEST(sequence(1, 20)) t(id) ORDER BY name""";
+        sql.execute("CREATE TABLE documents AS " + rows);
+        List<Object> created = sql.column("SELECT name FROM documents");
+        sql.execute("TRUNCATE TABLE documents");
+        sql.execute("INSERT INTO documents " + rows);
+
+        assertThat(created).hasSize(20).isSorted().isEqualTo(sql.column("SELECT name FROM documents"));
     }
 
     @Test

@@ -18,6 +18,9 @@ public final class BloomFilters {
     /** One byte for each row of a full row group, which lets 3% of absent values through. */
     public static final int BYTES_MAX = 128 << 10;
 
+    /** The filters of more columns would take most of a writer's memory, and leave it none for rows. */
+    public static final int COLUMNS_MAX = 64;
+
     private BloomFilters() {}
 
     public static boolean supports(Type type) {

@@ -97,7 +97,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 new SplitTableFunctions(),
                 new PassStubs(),
                 barriers.around(optimizers),
-                new SortWrites(),
+                new SortWrites(metadata),
                 weighPlans,
                 encodeResult);
     }

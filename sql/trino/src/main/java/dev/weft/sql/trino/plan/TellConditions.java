@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.plan;
 
+import static io.trino.operator.scalar.TryFunction.TRY_FUNCTION_NAME;
 import static io.trino.sql.planner.optimizations.PlanNodeSearcher.searchFrom;
 
 import com.google.common.base.Suppliers;
@@ -16,9 +17,9 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.SourcePage;
 import io.trino.sql.gen.PageFunctionCompiler;
+import io.trino.sql.ir.Call;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrUtils;
-import io.trino.sql.planner.DeterminismEvaluator;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
@@ -74,7 +75,7 @@ record TellConditions(Metadata metadata, StatsCalculator statistics, PageFunctio
                         .findAll()
                         .stream()
                         .flatMap(filter -> IrUtils.extractConjuncts(((FilterNode) filter).getPredicate()).stream())
-                        .filter(DeterminismEvaluator::isDeterministic)
+                        .filter(TellConditions::isRepeatable)
                         .toList());
         List<Symbol> used = List.copyOf(SymbolsExtractor.extractUnique(condition));
         return new ChangeReads.Read(
@@ -86,6 +87,14 @@ record TellConditions(Metadata metadata, StatsCalculator statistics, PageFunctio
                         .toList(),
                 passesAny(condition, used, context.session().toConnectorSession()),
                 !scan.isUpdateTarget() || !keptRowsHaveNoEffect(writer));
+    }
+
+    /** Trino calls {@code try} nondeterministic only so that no rule moves it. */
+    private static boolean isRepeatable(Expression condition) {
+        return IrUtils.preOrder(condition)
+                .noneMatch(part -> part instanceof Call call
+                        && !call.function().deterministic()
+                        && !call.function().name().functionName().equals(TRY_FUNCTION_NAME));
     }
 
     private Predicate<Page> passesAny(Expression condition, List<Symbol> columns, ConnectorSession session) {

@@ -3,6 +3,7 @@ package dev.weft.sql.tables.connector.handle;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
+import dev.weft.sql.tables.parquet.BloomFilters;
 import dev.weft.sql.tables.parquet.FileColumn;
 import dev.weft.store.Lease;
 import io.trino.spi.connector.ConnectorInsertTableHandle;
@@ -18,6 +19,7 @@ import java.util.Optional;
  *
  * @param table as the statement saw it; when creating, a table with no rows
  * @param scan for a statement that also removes rows, the scan that finds them
+ * @param ordered whether the statement sorts its rows by itself, so that they must be stored as they come
  */
 public record WriteHandle(
         SchemaTableName name,
@@ -25,14 +27,32 @@ public record WriteHandle(
         List<WeftColumn> columns,
         Lease lease,
         TableOperation operation,
-        Optional<ScanHandle> scan)
+        Optional<ScanHandle> scan,
+        boolean ordered)
         implements ConnectorOutputTableHandle, ConnectorInsertTableHandle, ConnectorMergeTableHandle {
+    public WriteHandle(
+            SchemaTableName name,
+            Relation.Table table,
+            List<WeftColumn> columns,
+            Lease lease,
+            TableOperation operation,
+            Optional<ScanHandle> scan) {
+        this(name, table, columns, lease, operation, scan, false);
+    }
+
+    public WriteHandle ofOrderedRows() {
+        return new WriteHandle(name, table, columns, lease, operation, scan, true);
+    }
+
     public TableDefinition definition() {
         return table.current().definition();
     }
 
     public List<FileColumn> fileColumns() {
-        List<String> filtered = definition().bloomFilterFields();
+        // A table of an earlier release may name more.
+        List<String> filtered = definition().bloomFilterFields().stream()
+                .limit(BloomFilters.COLUMNS_MAX)
+                .toList();
         return columns.stream()
                 .map(column -> column.inFile().withBloomFilter(filtered.contains(column.field())))
                 .toList();

@@ -152,6 +152,12 @@ public final class TableDefinitions {
                     INVALID_TABLE_PROPERTY,
                     "A table with an ARRAY(REAL) cannot have %s; use buckets".formatted(BLOOM_FILTER_COLUMNS));
         }
+        if (fields.size() > BloomFilters.COLUMNS_MAX) {
+            throw new TrinoException(
+                    INVALID_TABLE_PROPERTY,
+                    "%s takes up to %d columns; name those in which values are looked up"
+                            .formatted(BLOOM_FILTER_COLUMNS, BloomFilters.COLUMNS_MAX));
+        }
         return table.withColumns(table.columns().stream()
                 .map(column -> column.withBloomFilter(fields.contains(column.field())))
                 .toList());

@@ -294,7 +294,7 @@ final class TableSink implements ConnectorPageSink {
                                 write.fileColumns(),
                                 !write.definition().bucketedBy().isEmpty(),
                                 write.operation() == TableOperation.OPTIMIZE,
-                                write.definition().sortedBy().isPresent(),
+                                write.ordered() || write.definition().sortedBy().isPresent(),
                                 origin,
                                 distinct,
                                 bytes -> store.create(write.lease(), placement(slot, bytes))))
