@@ -13,3 +13,5 @@
 **Fix.** `FailedFiles` lets the files of a failed step rest, from a second up to five minutes, and then puts them behind all that have failed less. `optimize` still tries every file, and reports the one that fails.
 
 **Cost.** A new leader learns the failures again. Small sound files still wait with a bad neighbour that they are to be joined with.
+
+**Seen to fail.** The test fails with the fix taken out.

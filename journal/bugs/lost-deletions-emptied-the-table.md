@@ -13,3 +13,5 @@
 **Fix.** The layer's root in the catalog says which files it may name, and `TableLoss` takes only those. It keeps each earlier version that needs no lost file. `system.lost_files` counts by the same rule. See [the design](../lost-deletions.md), which also says what is still taken without need.
 
 **Cost.** A layer's root has 100 to 300 more bytes in the catalog, in format 6. A write-off reads the manifests of the table's history.
+
+**Seen to fail.** The test fails with the fix taken out.

@@ -13,3 +13,5 @@
 **Fix.** If a file of its list was replaced by anyone else, `Optimization` goes on with the worn files that merges have made since. After 100 lost races in a row it fails, and says so.
 
 **Cost.** Only after such a race: two walks over the table's manifests, and perhaps a file that is folded for later deletions.
+
+**Seen to fail.** The test fails with the fix taken out.

@@ -15,3 +15,4 @@
 **Cost.** One more copy of each value that is read from such a chunk.
 
 **Its kind.** `StoredTypesTest` writes 30 kinds of value, flat and nested, in five shapes and at every length modulo 128, and reads them before and after a merge. It fails on bcc05fe3, and found no other fault.
+A merge now also [reads its output back](../memory-of-upkeep.md#reading-a-merges-output-back) before it replaces its inputs. `SinksTest.aMergeFailsIfItsOutputIsReadAsOtherRows` fails without that.

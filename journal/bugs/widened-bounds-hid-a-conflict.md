@@ -13,3 +13,5 @@
 **Fix.** The bounds of a column that was widened under a statement rule out none of its rivals' files.
 
 **Cost.** Such a statement conflicts with more changes, though other columns' bounds still count.
+
+**Seen to fail.** The test fails with the fix taken out.

@@ -13,6 +13,7 @@ import io.trino.spi.connector.ConnectorSplit;
 import io.trino.spi.connector.ConnectorSplitSource;
 import io.trino.spi.connector.DynamicFilterSnapshot;
 import io.trino.spi.predicate.TupleDomain;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -32,8 +33,11 @@ final class FileSplitSource implements ConnectorSplitSource {
 
     private static final long WAIT_MILLIS = 1000;
 
-    /** A MERGE that does not know its keys conflicts with every other change, so it waits for them whatever the table's size. */
-    private static final long TARGET_WAIT_MILLIS = 30_000;
+    /**
+     * A MERGE that does not know its keys conflicts with every other change, so it waits for them whatever the table's size, and however slow
+     * its source. Its join cannot begin before them anyway.
+     */
+    private static final long TARGET_WAIT_MILLIS = Duration.ofDays(1).toMillis();
 
     /** Before it places any split, a scan lists this many, to find out whether it is a light one. */
     private static final int SURVEYED_SPLITS_MAX = 8192;
