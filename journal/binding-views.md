@@ -19,7 +19,7 @@ A column is needed if the query names it, or takes it by place, or compares whol
 Four things need more than the list (`BoundQuery`):
 
 - A table that is named with its schema gets an alias, and so does a table function with all that it passes on. Names that used the old ones are rewritten.
-- `row.*` and the `UNNEST` of stored rows take the fields by name. The latter costs a `transform` of the array, which we have not timed.
+- Stored rows are [built anew by name](#the-fields-of-rows).
 - A star is listed where a hidden column has had to be shown.
 - A function's input stays open if it is one table, or `SELECT *` of one, since a model picks its own columns and a `REFIT` may pick others. The list around the function still fixes what the view sees.
 
@@ -32,6 +32,34 @@ One that cannot be analysed is tried again each minute, first against the catalo
 
 **The wrong guess was that the guessing could go.** `LostColumns`, `WholeRows` and the writes to private fields have. But a view from before format 4 whose table has since gained a column tells only by its own columns what its star stood for, so `DeducedSources` must stay for the migration.
 And we write to no attached catalog unasked, so its unbound views are bound for each read, by the same code. The design review expected to save 400 lines, and the product has grown instead.
+
+## The fields of rows
+
+Format 5 named fields in `row.*` and in an `UNNEST` of a stored column, and [missed every other use by place](bugs/view-followed-a-rows-fields-by-place.md).
+
+| Option | Verdict |
+|---|---|
+| Find each use by place, and rewrite it | That was format 5's way. Comparisons, casts, unions, sorts and any function can be one, so the list has no end |
+| Note each row's fields, and call the view stale when they differ | Not built. A view that used to survive a new field would fail, and another engine would not look at the note |
+| **Build the rows anew by name, in the list of each source** | Built (`NamedFields`). What is listed instead is the few uses that surely go by name (`ValueUse`): a field, an element, `cardinality` and `IS NULL`. To miss one of those only costs a copy |
+
+The copy would keep a scan from reading single fields, so `DropRowCopies` takes it out of the plan while it equals its original.
+
+## The size of a bound view
+
+A bound record held the query twice, or three times after an upgrade. That broke [a restore](bugs/large-view-blocked-an-old-backup.md), [reads](bugs/upgrade-made-large-views-unreadable.md), [the quota](bugs/upgrade-filled-the-catalog.md) and [new views](bugs/short-view-of-a-wide-table-was-refused.md).
+
+| Option | Verdict |
+|---|---|
+| A digest in the place of the old text | Not built. Jobs have stored a hash over that text, which a digest cannot give again. It would also leave two copies |
+| Long texts in files | Not built. Each read of a view would wait for a file, and a view could be lost with one |
+| gzip | Not tried, since it looks back 32 kB |
+| Zstandard in Java | It looks back one megabyte. A view of 1 MB of random names took 2,003 kB with its three copies |
+| **Zstandard at level 9** | Built (`ViewTexts`). That view fits in 1,024 kB. The library's Java code still reads it |
+
+**The quota does not count the packed bytes alone.** A listing unpacks all views, so a user could then fill the heap with texts of one letter. A view counts for its definition as written, and a listing holds only that. A new view counts for its packed size if that is more. An upgraded one does not, so the catalog may hold somewhat more than its quota says.
+
+Reading a bound view still costs its lists: by our estimate about 17 kB of the planning budget for each column of each use, against 5 kB unbound. A view that took over a quarter of that budget in format 4 may need a larger gateway.
 
 ## What we measured
 

@@ -11,9 +11,11 @@ SELECT place.lat FROM plain;
 CREATE OR REPLACE TABLE stops AS SELECT CAST(ROW(place.lon, place.lat) AS row(lon double, lat double)) AS place FROM stops;
 > changed: 1
 SELECT place.lat FROM plain;
-> ERROR: Column 'place' of view 'plain' is row("lat" double, "lon" double), but its query now gives row("lon" double, "lat" double); replace the view
+> lat
+> 59.9
 SELECT places[1].lat FROM nested;
-> ERROR: Column 'places' of view 'nested' is array(row("lat" double, "lon" double)), but its query now gives array(row("lon" double, "lat" double)); replace the view
+> _col0
+> 59.9
 
 -- A view of a star keeps its columns when its table gains one.
 CREATE TABLE growing AS SELECT 1 AS a, 2 AS "b c";

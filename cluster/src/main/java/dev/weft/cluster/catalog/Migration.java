@@ -11,7 +11,7 @@ import java.util.Optional;
  */
 public final class Migration {
     /** A catalog without this record has not been migrated, or is new. A backup leaves it out, and has its own number. */
-    private static final String KEY = "cluster/format";
+    static final String KEY = "cluster/format";
 
     /** One change to stored records, as a pure rule. The records may be of any earlier format, or half migrated. */
     @FunctionalInterface

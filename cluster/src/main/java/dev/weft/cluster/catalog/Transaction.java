@@ -37,7 +37,7 @@ public record Transaction(
 
     private static final int BYTES_MAX = 1 << 20;
 
-    /** A record that could be written must also fit when it is staged, with a longer key and other conditions. */
+    /** A record that could be written must also fit when it is staged, with a longer key and other conditions, or migrated. */
     private static final int STAGING_BYTES_MAX = BYTES_MAX + (256 << 10);
 
     public record Put(String key, String json, List<String> roots) {
@@ -91,7 +91,9 @@ public record Transaction(
     /** The transaction as it is sent and logged. */
     public byte[] encode() {
         byte[] json = Json.toBytes(this);
-        int limit = puts.size() == 1 && puts.getFirst().key().startsWith(STAGED_PREFIX) ? STAGING_BYTES_MAX : BYTES_MAX;
+        boolean stages = puts.size() == 1 && puts.getFirst().key().startsWith(STAGED_PREFIX);
+        boolean migrates = puts.stream().anyMatch(put -> put.key().equals(Migration.KEY));
+        int limit = stages || migrates ? STAGING_BYTES_MAX : BYTES_MAX;
         if (json.length > limit) {
             throw new TransactionTooLarge(json.length, limit);
         }

@@ -9,6 +9,7 @@ import dev.weft.sql.io.backup.BrokenRestore;
 import dev.weft.sql.tables.access.AccountMigration;
 import dev.weft.sql.tables.access.ProvenanceMigration;
 import dev.weft.sql.tables.access.ReplacedViews;
+import dev.weft.sql.tables.catalog.EarlierViews;
 import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.SchemaRepair;
 import dev.weft.sql.trino.internal.NamesInQueries;
@@ -39,7 +40,8 @@ final class Upgrade {
             Migration.toFormat(5, AccountMigration::identifyNext),
             Migration.toFormat(5, PublishingMigration::forgetNextBestLossesOfClassifiers),
             Migration.toFormat(5, ListingName::freeNext),
-            Migration.toFormat(5, NetworkMigration::renewNext)));
+            Migration.toFormat(5, NetworkMigration::renewNext),
+            Migration.toFormat(6, EarlierViews::compactNext)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 

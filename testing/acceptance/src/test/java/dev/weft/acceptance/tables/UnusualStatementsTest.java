@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,11 +97,15 @@ final class UnusualStatementsTest {
     }
 
     @Test
-    @KnownBug(value = "method-in-a-window-is-refused", failsWith = "not registered")
     void aWindowIsOrderedByAMethodOfAColumn() {
         try (Sql sql = LocalCluster.shared().connectToNewSchema("method_in_window")) {
-            assertThat(sql.longValue("SELECT rank() OVER (ORDER BY s.length()) FROM (VALUES 'a') t(s)"))
-                    .isEqualTo(1);
+            String rows =
+                    "(VALUES ('zz', JSON '{\"k\": 1}'), ('a', JSON '{\"k\": 2}'), ('bbb', JSON '{\"k\": 2}')) t(s, j)";
+            assertThat(sql.column("SELECT rank() OVER (ORDER BY s.length()) FROM %s ORDER BY s".formatted(rows)))
+                    .containsExactly(1L, 3L, 2L);
+            assertThat(sql.column("SELECT count(*) OVER w FROM %s WINDOW w AS (PARTITION BY j.k.bigint()) ORDER BY s"
+                            .formatted(rows)))
+                    .containsExactly(2L, 2L, 1L);
         }
     }
 

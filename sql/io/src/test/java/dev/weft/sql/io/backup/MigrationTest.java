@@ -41,6 +41,19 @@ final class MigrationTest {
     }
 
     @Test
+    void aRecordAtItsLimitMayGrow() {
+        String full = "x".repeat((1 << 20) - 500);
+        catalog.update(snapshot -> Transaction.on(snapshot).put("old/a", full).build());
+
+        new Migration(List.of(change -> change.snapshot()
+                        .last("old/")
+                        .ifPresent(old -> change.delete(old.key()).put("new", full + "x".repeat(5000)))))
+                .bringUpToDate(catalog);
+
+        assertThat(catalog.snapshot().get("new")).isPresent();
+    }
+
+    @Test
     void aMigrationThatBrokeOffGoesOn() {
         put("old/a", 1);
         put("old/b", 2);

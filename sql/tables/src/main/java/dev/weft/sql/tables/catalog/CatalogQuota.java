@@ -90,9 +90,9 @@ public final class CatalogQuota {
             throw new TrinoException(GENERIC_INSUFFICIENT_RESOURCES, "The name is too long; nothing was changed");
         }
         // What was stored before there was a limit stays usable.
-        if (entry.json().length() > RECORD_BYTES_MAX
+        if (length(entry) > RECORD_BYTES_MAX
                 && !entry.key().startsWith(Tables.HISTORY)
-                && old.filter(was -> was.json().length() > RECORD_BYTES_MAX).isEmpty()) {
+                && old.filter(was -> length(was) > RECORD_BYTES_MAX).isEmpty()) {
             throw new TrinoException(
                     GENERIC_INSUFFICIENT_RESOURCES,
                     "A definition with its comments may take at most %s; nothing was changed"
@@ -137,10 +137,14 @@ public final class CatalogQuota {
     }
 
     static long size(Stream<Entry> entries) {
-        return entries.mapToLong(entry -> RECORD_OVERHEAD_BYTES
-                        + entry.key().length()
-                        + entry.json().length())
+        return entries.mapToLong(entry -> RECORD_OVERHEAD_BYTES + entry.key().length() + length(entry))
                 .sum();
+    }
+
+    private static int length(Entry entry) {
+        return Tables.isRelationKey(entry.key()) && entry.as(Relation.class) instanceof Relation.View view
+                ? view.charge().orElse(entry.json().length())
+                : entry.json().length();
     }
 
     private static TrinoException refusal(String reason) {

@@ -9,30 +9,38 @@ import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
+import dev.weft.cluster.catalog.TransactionTooLarge;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.tables.accounts.Rights;
 import io.airlift.log.Logger;
-import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorViewDefinition;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of the migration to format 5 that needs the engine: it fixes what each view of an earlier release means. A gateway does so before it
+ * The migration of views. Its part that needs the engine fixes what each view of an earlier release means. A gateway does so before it
  * serves, and a restore before its records are in place, so no source can change first. A view that cannot be analysed then, as when an attached
- * catalog is down, is tried again.
+ * catalog is down, is tried again. One that fails holds up no other.
  */
 public final class EarlierViews implements Extension, AutoCloseable {
     private static final Logger LOG = Logger.get(EarlierViews.class);
     private static final Duration START_DELAY_MAX = Duration.ofSeconds(30);
     private static final Duration PAUSE_MAX = Duration.ofMinutes(1);
 
+    private static final int PIECE_BYTES = 256 << 10;
+
     private final Catalog catalog;
+
+    /** The views whose bound record would not fit in a transaction. They are bound for each read. */
+    private final Set<Entry> tooLarge = new HashSet<>();
+
     private volatile @Nullable InternalQueries queries;
     private volatile @Nullable BackgroundLoop loop;
     private Duration pause = Duration.ofMillis(500);
@@ -42,6 +50,23 @@ public final class EarlierViews implements Extension, AutoCloseable {
 
     public EarlierViews(Catalog catalog) {
         this.catalog = catalog;
+    }
+
+    /** A step of the migration to format 6. It needs no engine, so it also makes room for the views that cannot be analysed. */
+    public static void compactNext(Transaction.Builder change) {
+        long bytes = 0;
+        for (Entry entry : change.snapshot().scan(Tables.RELATIONS)) {
+            if (isView(entry) && viewOf(entry).charge().isEmpty()) {
+                if (bytes > 0 && bytes + entry.json().length() > PIECE_BYTES) {
+                    return;
+                }
+                Relation.View compact = viewOf(entry).compact();
+                if (fits(entry.key(), compact)) {
+                    change.put(entry.key(), compact);
+                    bytes += entry.key().length() + entry.json().length();
+                }
+            }
+        }
     }
 
     @Override
@@ -68,14 +93,17 @@ public final class EarlierViews implements Extension, AutoCloseable {
         return backup.get(record.key())
                 .filter(this::isUnbound)
                 .flatMap(entry -> boundText(entry, backup).map(viewOf(entry)::boundAs))
+                .filter(view -> fits(record.key(), view))
                 .map(view -> new Put(record.key(), Json.write(view), record.roots()))
                 .orElse(record);
     }
 
     private void bindStored() {
         Snapshot now = catalog.latest();
-        List<Entry> unbound =
-                now.scan(Tables.RELATIONS).stream().filter(this::isUnbound).toList();
+        List<Entry> unbound = now.scan(Tables.RELATIONS).stream()
+                .filter(this::isUnbound)
+                .filter(entry -> !tooLarge.contains(entry))
+                .toList();
         if (unbound.isEmpty()) {
             atStart = Snapshot.EMPTY;
         }
@@ -89,14 +117,28 @@ public final class EarlierViews implements Extension, AutoCloseable {
     }
 
     private void store(Entry unbound, String text) {
-        catalog.update(snapshot -> {
-            Transaction.Builder change = Transaction.on(snapshot).requireUnchanged(unbound.key());
-            snapshot.get(unbound.key())
-                    .filter(present -> isSameView(present, unbound))
-                    .ifPresent(
-                            present -> change.put(present.key(), viewOf(present).boundAs(text)));
-            return change.build();
-        });
+        try {
+            catalog.update(snapshot -> {
+                Transaction.Builder change = Transaction.on(snapshot).requireUnchanged(unbound.key());
+                snapshot.get(unbound.key())
+                        .filter(present -> isSameView(present, unbound))
+                        .ifPresent(present ->
+                                change.put(present.key(), viewOf(present).boundAs(text)));
+                return change.build();
+            });
+        } catch (TransactionTooLarge e) {
+            tooLarge.add(unbound);
+            LOG.warn("The view %s is too large to be bound: %s", Tables.nameOf(unbound.key()), e.getMessage());
+        }
+    }
+
+    private static boolean fits(String key, Relation.View view) {
+        try {
+            var _ = Transaction.on(Snapshot.EMPTY).put(key, view).build().encode();
+            return true;
+        } catch (TransactionTooLarge _) {
+            return false;
+        }
     }
 
     private Optional<String> boundText(Entry entry, Snapshot tables) {
@@ -105,16 +147,18 @@ public final class EarlierViews implements Extension, AutoCloseable {
         try {
             return Optional.of(Objects.requireNonNull(queries).bind(view, user, tables))
                     .filter(ViewText::isBound);
-        } catch (TrinoException | ClusterException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             LOG.debug(e, "The view %s cannot be bound yet", Tables.nameOf(entry.key()));
             return Optional.empty();
         }
     }
 
     private boolean isUnbound(Entry entry) {
-        return Tables.isRelationKey(entry.key())
-                && entry.as(Relation.class) instanceof Relation.View view
-                && !ViewText.isBound(view.decoded().getOriginalSql());
+        return isView(entry) && !viewOf(entry).bound();
+    }
+
+    private static boolean isView(Entry entry) {
+        return Tables.isRelationKey(entry.key()) && entry.as(Relation.class) instanceof Relation.View;
     }
 
     private boolean isSameView(Entry one, Entry unbound) {

@@ -1,13 +1,16 @@
 package dev.weft.sql.tables.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weft.cluster.base.Json;
 import io.airlift.json.JsonCodec;
 import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.connector.ConnectorViewDefinition.ViewColumn;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** What a name in a schema stands for. The names of the kinds carry the version of their format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
@@ -46,80 +49,144 @@ public sealed interface Relation {
     }
 
     /**
-     * @param definition in Trino's own JSON
-     * @param textBefore present if {@link EarlierViews} has bound it: the text by which its {@link #content} is still known
+     * @param plain the definition in Trino's own JSON, unless it is packed
+     * @param textBefore present if {@link EarlierViews} has rewritten it, unless it is packed: the text by which its {@link #content} is still known
+     * @param packed those two, as {@link ViewTexts}
+     * @param charge what it counts for in the {@link CatalogQuota}. Records before format 6 have none
+     * @param bound whether its text fixes all that this release fixes
      */
+    @JsonInclude(JsonInclude.Include.NON_ABSENT)
     record View(
-            String definition,
-            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> textBefore) implements Relation {
+            @JsonProperty("definition") Optional<String> plain,
+            Optional<String> textBefore,
+            Optional<String> packed,
+            Optional<Integer> charge,
+            boolean bound)
+            implements Relation {
         private static final JsonCodec<ConnectorViewDefinition> CODEC =
                 JsonCodec.jsonCodec(ConnectorViewDefinition.class);
 
         public View(String definition) {
-            this(definition, Optional.empty());
+            this(Optional.of(definition), Optional.empty(), Optional.empty(), Optional.empty(), false);
         }
 
         public static View of(ConnectorViewDefinition view) {
-            return new View(CODEC.toJson(view));
+            return stored(new ViewTexts(CODEC.toJson(view), Optional.empty()), ViewText.isBound(view.getOriginalSql()));
+        }
+
+        /**
+         * A view counts for its definition as it was written, which is what a listing holds in memory. What binding adds counts only
+         * in a new view, and only as far as it takes room, so that an upgrade fills no catalog.
+         */
+        private static View stored(ViewTexts texts, boolean bound) {
+            ConnectorViewDefinition view = CODEC.fromJson(texts.definition());
+            String written = ViewText.asWritten(texts.before().orElse(view.getOriginalSql()));
+            int asWritten = Json.write(new ViewTexts(CODEC.toJson(withText(view, written)), Optional.empty()))
+                    .length();
+            int plain = Json.write(texts).length();
+            Optional<String> packed = Optional.of(texts.packed()).filter(bytes -> bytes.length() < plain);
+            int room =
+                    texts.before().isPresent() ? 0 : packed.map(String::length).orElse(plain);
+            return new View(
+                    Optional.of(texts.definition()).filter(_ -> packed.isEmpty()),
+                    texts.before().filter(_ -> packed.isEmpty()),
+                    packed,
+                    Optional.of(Math.max(asWritten, room)),
+                    bound);
+        }
+
+        private ViewTexts texts() {
+            return packed.map(ViewTexts::unpacked).orElseGet(() -> new ViewTexts(plain.orElseThrow(), textBefore));
+        }
+
+        /** In Trino's own JSON. */
+        public String definition() {
+            return texts().definition();
         }
 
         public ConnectorViewDefinition decoded() {
-            return CODEC.fromJson(definition);
+            return CODEC.fromJson(definition());
+        }
+
+        /** For listings, since a bound text can be a thousand times as long. */
+        public static ConnectorViewDefinition asWritten(ConnectorViewDefinition view) {
+            return withText(view, ViewText.asWritten(view.getOriginalSql()));
         }
 
         @Override
         public String content() {
-            ConnectorViewDefinition view = decoded();
+            ViewTexts texts = texts();
+            ConnectorViewDefinition view = CODEC.fromJson(texts.definition());
             List<ViewColumn> columns = view.getColumns().stream()
                     .map(column -> new ViewColumn(column.getName(), column.getType(), Optional.empty()))
                     .toList();
-            return with(textBefore.orElse(view.getOriginalSql()), columns, Optional.empty(), view.getOwner())
-                    .definition;
+            return CODEC.toJson(changed(
+                    view, texts.before().orElse(view.getOriginalSql()), columns, Optional.empty(), view.getOwner()));
+        }
+
+        /** The same view, in the form in which this release stores it. */
+        View compact() {
+            return stored(texts(), bound);
         }
 
         View boundAs(String text) {
-            ConnectorViewDefinition old = decoded();
-            return new View(
-                    with(text, old.getColumns(), old.getComment(), old.getOwner()).definition,
-                    Optional.of(old.getOriginalSql()));
+            ViewTexts old = texts();
+            ConnectorViewDefinition view = CODEC.fromJson(old.definition());
+            return stored(
+                    text.equals(view.getOriginalSql())
+                            ? old
+                            : new ViewTexts(
+                                    CODEC.toJson(withText(view, text)),
+                                    old.before().or(() -> Optional.of(view.getOriginalSql()))),
+                    true);
         }
 
         public View withComment(Optional<String> comment) {
-            return with(decoded().getColumns(), comment, decoded().getOwner());
+            return with(view -> changed(view, view.getOriginalSql(), view.getColumns(), comment, view.getOwner()));
         }
 
         public View withDefiner(Optional<String> definer) {
-            return with(decoded().getColumns(), decoded().getComment(), definer);
+            return with(view -> changed(view, view.getOriginalSql(), view.getColumns(), view.getComment(), definer));
         }
 
         public View withColumnComment(String name, Optional<String> comment) {
-            return with(
-                    decoded().getColumns().stream()
+            return with(view -> changed(
+                    view,
+                    view.getOriginalSql(),
+                    view.getColumns().stream()
                             .map(column -> column.getName().equalsIgnoreCase(name)
                                     ? new ViewColumn(column.getName(), column.getType(), comment)
                                     : column)
                             .toList(),
-                    decoded().getComment(),
-                    decoded().getOwner());
+                    view.getComment(),
+                    view.getOwner()));
         }
 
-        private View with(List<ViewColumn> columns, Optional<String> comment, Optional<String> definer) {
-            return with(decoded().getOriginalSql(), columns, comment, definer);
+        private View with(UnaryOperator<ConnectorViewDefinition> change) {
+            ViewTexts old = texts();
+            return stored(
+                    new ViewTexts(CODEC.toJson(change.apply(CODEC.fromJson(old.definition()))), old.before()), bound);
         }
 
-        private View with(String text, List<ViewColumn> columns, Optional<String> comment, Optional<String> definer) {
-            ConnectorViewDefinition old = decoded();
-            return new View(
-                    CODEC.toJson(new ConnectorViewDefinition(
-                            text,
-                            old.getCatalog(),
-                            old.getSchema(),
-                            columns,
-                            comment,
-                            definer,
-                            old.isRunAsInvoker(),
-                            old.getPath())),
-                    textBefore);
+        private static ConnectorViewDefinition withText(ConnectorViewDefinition view, String text) {
+            return changed(view, text, view.getColumns(), view.getComment(), view.getOwner());
+        }
+
+        private static ConnectorViewDefinition changed(
+                ConnectorViewDefinition view,
+                String text,
+                List<ViewColumn> columns,
+                Optional<String> comment,
+                Optional<String> definer) {
+            return new ConnectorViewDefinition(
+                    text,
+                    view.getCatalog(),
+                    view.getSchema(),
+                    columns,
+                    comment,
+                    definer,
+                    view.isRunAsInvoker(),
+                    view.getPath());
         }
     }
 }

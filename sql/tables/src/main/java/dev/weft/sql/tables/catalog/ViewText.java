@@ -27,7 +27,16 @@ public final class ViewText {
 
     /** Views of earlier releases and of other engines are not. A formatted query has no comments, so nothing in one can pass for this. */
     public static boolean isBound(String text) {
-        return text.endsWith(END) && text.lastIndexOf(START, text.length() - END.length() - START.length()) >= 0;
+        return text.endsWith(END) && startOfComment(text) >= 0;
+    }
+
+    /** Without the written query, whose parsing would cost as much again. */
+    public static String toRun(String text) {
+        return isBound(text) ? text.substring(0, startOfComment(text)) : text;
+    }
+
+    private static int startOfComment(String text) {
+        return text.lastIndexOf(START, text.length() - END.length() - START.length());
     }
 
     public static String asWritten(String text) {

@@ -49,6 +49,17 @@ public final class AnalysisSize {
         }
     }
 
+    /** Runs a part of an analysis whose trees and columns are garbage afterwards, and then count no more. */
+    public static <T> T briefly(Supplier<T> part) {
+        if (!CURRENT.isBound()) {
+            return part.get();
+        }
+        long before = CURRENT.get().bytes;
+        T result = part.get();
+        CURRENT.get().bytes = before;
+        return result;
+    }
+
     public static void addColumn() {
         if (CURRENT.isBound()) {
             CURRENT.get().add(WEIGHT * BYTES_PER_COLUMN);

@@ -2,6 +2,7 @@ package dev.weft.sql.trino.mend;
 
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.trino.reflect.PrivateMethod;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.ResolvedField;
 import io.trino.sql.analyzer.Scope;
@@ -52,6 +53,16 @@ public final class MethodCallMends {
                         .filter(column -> column.getFieldId().getRelationId().equals(scope.getRelationId()))
                         .isPresent());
         return Stream.concat((Stream<?>) original.invoke(node, analysis, scope), receivers);
+    }
+
+    /** Trino asks this only to refuse methods, and {@code MATCH_NUMBER} in a window's pattern. */
+    @Fault(
+            is = "`s.length()` is refused in a window's `PARTITION BY`, `ORDER BY` and frame",
+            cure = "It is refused only in a row pattern",
+            test = "`UnusualStatementsTest`")
+    @Mend("sql/analyzer/ExpressionAnalyzer$Context.isInWindow")
+    public static boolean isInPatternOfWindow(MethodHandle original, Object context) throws Throwable {
+        return (boolean) original.invoke(context) && (boolean) PrivateMethod.call(context, "isPatternRecognition");
     }
 
     static Optional<Identifier> receiverOf(Node node, Analysis analysis) {

@@ -1,6 +1,7 @@
 package dev.weft.sql.trino.mend;
 
 import static io.trino.spi.StandardErrorCode.COLUMN_NOT_FOUND;
+import static io.trino.spi.StandardErrorCode.INVALID_COLUMN_REFERENCE;
 import static io.trino.spi.StandardErrorCode.INVALID_VIEW;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 
@@ -12,6 +13,7 @@ import dev.weft.sql.trino.view.ViewBinder;
 import io.trino.Session;
 import io.trino.metadata.ViewColumn;
 import io.trino.metadata.ViewDefinition;
+import io.trino.spi.ErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.CatalogSchemaName;
 import io.trino.spi.security.Identity;
@@ -25,10 +27,15 @@ import io.trino.sql.tree.Table;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Trino stores a view's query as it was written, and resolves its names at each read. These have it store and read a {@link ViewText}. */
 public final class ViewMends {
     private static final ScopedValue<StatementAnalyzerFactory> ANALYZERS = ScopedValue.newInstance();
+
+    /** The errors for a column, and for a row's field, that is gone. */
+    private static final Set<ErrorCode> LOST =
+            Set.of(COLUMN_NOT_FOUND.toErrorCode(), INVALID_COLUMN_REFERENCE.toErrorCode());
 
     private ViewMends() {}
 
@@ -111,7 +118,18 @@ public final class ViewMends {
                 }
             }
             return original.invoke(
-                    visitor, table, name, scope, query, catalog, schema, owner, path, columns, storage, materialized);
+                    visitor,
+                    table,
+                    name,
+                    scope,
+                    ViewText.toRun(query),
+                    catalog,
+                    schema,
+                    owner,
+                    path,
+                    columns,
+                    storage,
+                    materialized);
         } catch (TrinoException e) {
             // The text has been parsed before, so it is the views around it that have used up the stack.
             if (e.getCause() instanceof ParsingException cause
@@ -119,8 +137,7 @@ public final class ViewMends {
                 throw new StackOverflowError("Views are nested too deeply");
             }
             // The place of the name would be one in a text that nobody has seen.
-            if (e.getCause() instanceof TrinoException cause
-                    && cause.getErrorCode().equals(COLUMN_NOT_FOUND.toErrorCode())) {
+            if (e.getCause() instanceof TrinoException cause && LOST.contains(cause.getErrorCode())) {
                 throw semanticException(
                         INVALID_VIEW,
                         table,

@@ -10,6 +10,7 @@ import dev.weft.sql.trino.mend.RangeFrames;
 import dev.weft.sql.trino.mend.SubqueryComparisons;
 import dev.weft.sql.trino.nodes.DealRows;
 import dev.weft.sql.trino.nodes.WorkerWait;
+import dev.weft.sql.trino.view.DropRowCopies;
 import io.trino.cost.StatsCalculator;
 import io.trino.cost.TaskCountEstimator;
 import io.trino.metadata.Metadata;
@@ -80,6 +81,7 @@ public final class Optimizers implements PlanOptimizersFactory {
                 List.of(new WhenRepeatable(new OrderTwins(twins)), new UnsealSources()));
         optimizers.add(indexOf("InitialPlanCleanup", optimizers) + 1, new WhenRepeatable(new BreakTies()));
         all = List.of(
+                new DropRowCopies(),
                 new BatchScalarCalls(),
                 (plan, context) -> {
                     bypass.get().drafted(context.session(), plan);

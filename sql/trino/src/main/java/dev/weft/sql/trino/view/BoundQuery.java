@@ -6,13 +6,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Sets;
-import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.trino.view.ColumnUses.Mention;
 import dev.weft.sql.trino.view.ColumnUses.Star;
 import dev.weft.sql.trino.view.QueryTokens.Span;
-import io.trino.spi.type.ArrayType;
-import io.trino.spi.type.RowType;
-import io.trino.spi.type.Type;
 import io.trino.sql.SqlFormatter;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.Field;
@@ -29,12 +25,9 @@ import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.Relation;
 import io.trino.sql.tree.SetOperation;
 import io.trino.sql.tree.SingleColumn;
-import io.trino.sql.tree.SubqueryExpression;
 import io.trino.sql.tree.Table;
 import io.trino.sql.tree.TableFunctionInvocation;
 import io.trino.sql.tree.TableSubquery;
-import io.trino.sql.tree.Unnest;
-import io.trino.sql.util.AstUtils;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,11 +43,14 @@ import java.util.stream.IntStream;
 /**
  * Rewrites a query so that it reads each source through a list of the columns that it needs, as {@code (SELECT "weft.s.t".a FROM t "weft.s.t") t}.
  * Every scope then has fixed columns, so each star, name, place and {@code USING} keeps its meaning with no rule of its own. The inner name is
- * like no other in the query, so a lost column is not looked for further out.
+ * like no other in the query, so a lost column is not looked for further out. The same list fixes the fields of rows, by {@link NamedFields}.
  */
 final class BoundQuery {
     /** Where a column is found outside a span, if that is under another name than the query has for it. */
     private record Move(Span span, String relation, String column) {}
+
+    /** @param namesFields whether it takes the fields of a source's rows by name */
+    record Rewritten(String text, boolean namesFields) {}
 
     private record Edit(Span span, Supplier<String> text) {}
 
@@ -75,6 +71,7 @@ final class BoundQuery {
     private final IdentityHashMap<Node, Relation> heirs = new IdentityHashMap<>();
 
     private final List<Edit> edits = new ArrayList<>();
+    private boolean namesFields;
 
     private BoundQuery(String formatted, Analysis analysis) {
         this.analysis = analysis;
@@ -100,8 +97,9 @@ final class BoundQuery {
     }
 
     /** @param analysis of that very text, and of no view's beneath it */
-    static String of(String formatted, Analysis analysis) {
-        return new BoundQuery(formatted, analysis).rewrite();
+    static Rewritten of(String formatted, Analysis analysis) {
+        var query = new BoundQuery(formatted, analysis);
+        return new Rewritten(query.rewrite(), query.namesFields);
     }
 
     private String rewrite() {
@@ -109,7 +107,6 @@ final class BoundQuery {
                 .filter(table -> uses.isSource(table) && !uses.isOpenInput(table))
                 .forEach(this::enclose);
         uses.all(TableFunctionInvocation.class).forEach(this::enclose);
-        uses.all(Unnest.class).forEach(this::nameFields);
         Set<Expression> unnamed = Sets.newIdentityHashSet();
         uses.all(QuerySpecification.class)
                 .flatMap(select -> select.getSelect().getSelectItems().stream())
@@ -157,7 +154,7 @@ final class BoundQuery {
         for (int i = 0; i < shown.size(); i++) {
             Field field = shown.get(i);
             if (isKept(field) && !(isQuery && field.isHidden())) {
-                columns.add(selected(inner, nameOf(own.get(i)), nameOf(field)));
+                columns.add(selected(field, inner + "." + nameOf(own.get(i)), nameOf(field)));
                 if (moved) {
                     move(field, new Move(span, outer, nameOf(field)));
                 }
@@ -214,14 +211,14 @@ final class BoundQuery {
                 boolean clashes = passed.stream()
                         .anyMatch(other -> isKept(other) && nameOf(other).equalsIgnoreCase(nameOf(field)));
                 String name = clashes ? makeUp(field.getName().orElseThrow()) : nameOf(field);
-                columns.add(selected(inner, nameOf(fieldsOf(call).get(i)), name));
+                columns.add(selected(field, inner + "." + nameOf(fieldsOf(call).get(i)), name));
                 move(field, new Move(span, outer, name));
             }
         }
         List<Field> kept = passed.stream().filter(this::isKept).toList();
         List<Field> visible = passed.stream().filter(field -> !field.isHidden()).toList();
         if (haveOwnNames(visible.stream().map(Field::getName).toList())) {
-            kept.forEach(field -> columns.add(spell(field, start)));
+            kept.forEach(field -> columns.add(selected(field, spell(field, start), nameOf(field))));
         } else {
             // Only a subquery can have such columns, and its star is fixed.
             columns.add(relationOf(visible.getFirst(), start).orElseThrow() + ".*");
@@ -239,37 +236,6 @@ final class BoundQuery {
         String name = makeUp("input");
         fieldsOf(subquery).forEach(field -> move(field, new Move(span, name, nameOf(field))));
         edits.add(new Edit(span, () -> tokens.text(span) + " " + name));
-    }
-
-    /** The fields of a stored row become columns here, and can change as a table's do. */
-    private void nameFields(Unnest unnest) {
-        int start = tokens.startOf(unnest) + 2;
-        for (Expression array : unnest.getExpressions()) {
-            var span = new Span(start, start + QueryTokens.lengthOf(array));
-            start = span.end() + 1;
-            if (analysis.getType(array) instanceof ArrayType type && readsStoredRows(array)) {
-                String row = makeUp("row");
-                namesIn(type.getElementType())
-                        .map(names -> names.stream()
-                                .map(name -> "%s.%s AS %s".formatted(row, name, name))
-                                .collect(joining(", ")))
-                        .ifPresent(fields -> edits.add(new Edit(
-                                span, () -> "transform(%s, %s -> ROW(%s))".formatted(tokens.text(span), row, fields))));
-            }
-        }
-    }
-
-    private boolean readsStoredRows(Expression expression) {
-        Set<Node> parts = Sets.newIdentityHashSet();
-        AstUtils.preOrder(expression).forEach(parts::add);
-        return uses.mentions().stream()
-                .filter(mention -> parts.contains(mention.expression()))
-                .map(Mention::field)
-                .anyMatch(field -> field.getOriginTable().isPresent() && hasRows(field.getType()));
-    }
-
-    private static boolean hasRows(Type type) {
-        return type instanceof RowType || StoredType.parts(type).stream().anyMatch(BoundQuery::hasRows);
     }
 
     /** The parser does not say where the names in a {@code GROUPING} stand. */
@@ -318,22 +284,7 @@ final class BoundQuery {
         List<String> given = star.item().getAliases().stream()
                 .map(alias -> quote(alias.getValue()))
                 .toList();
-        if (star.fields().isEmpty()) {
-            Expression row = star.item().getTarget().orElseThrow();
-            var target = new Span(start, start + QueryTokens.lengthOf(row));
-            namesIn(analysis.getType(row))
-                    .filter(_ -> AstUtils.preOrder(row)
-                            .noneMatch(part -> part instanceof FunctionCall || part instanceof SubqueryExpression))
-                    .ifPresent(names -> edits.add(new Edit(
-                            span,
-                            () -> IntStream.range(0, names.size())
-                                    .mapToObj(i -> "%s.%s AS %s"
-                                            .formatted(
-                                                    tokens.text(target),
-                                                    names.get(i),
-                                                    (given.isEmpty() ? names : given).get(i)))
-                                    .collect(joining(", ")))));
-        } else if (wouldMeanOthers(star, start)) {
+        if (!star.fields().isEmpty() && wouldMeanOthers(star, start)) {
             List<String> columns = IntStream.range(0, star.fields().size())
                     .filter(i -> uses.isNeeded(star.fields().get(i)))
                     .mapToObj(i -> spell(star.fields().get(i), start) + " AS "
@@ -415,20 +366,13 @@ final class BoundQuery {
         return quote(name);
     }
 
-    private static String selected(String relation, String column, String name) {
-        return relation + "." + column + (name.equals(column) ? "" : " AS " + name);
+    private String selected(Field field, String column, String name) {
+        String value = new NamedFields(() -> makeUp("part")).of(column, field.getType(), uses.ofValuesOf(field));
+        namesFields |= !value.equals(column);
+        return value.equals(column) && column.endsWith("." + name) ? column : value + " AS " + name;
     }
 
-    private static Optional<List<String>> namesIn(Type type) {
-        List<Optional<String>> names = type instanceof RowType row
-                ? row.getFields().stream().map(RowType.Field::getName).toList()
-                : List.of(Optional.empty());
-        return Optional.of(names)
-                .filter(BoundQuery::haveOwnNames)
-                .map(all -> all.stream().map(name -> quote(name.orElseThrow())).toList());
-    }
-
-    private static boolean haveOwnNames(Collection<Optional<String>> names) {
+    static boolean haveOwnNames(Collection<Optional<String>> names) {
         return names.stream()
                         .flatMap(Optional::stream)
                         .map(name -> name.toLowerCase(ENGLISH))

@@ -1,7 +1,10 @@
 package dev.weft.sql.trino.view;
 
 import static java.util.Locale.ENGLISH;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.metadata.QualifiedObjectName;
@@ -29,13 +32,14 @@ import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.Relation;
 import io.trino.sql.tree.SelectItem;
 import io.trino.sql.tree.SetOperation;
+import io.trino.sql.tree.SingleColumn;
 import io.trino.sql.tree.SubqueryExpression;
 import io.trino.sql.tree.Table;
 import io.trino.sql.tree.TableFunctionInvocation;
 import io.trino.sql.tree.TableSubquery;
 import io.trino.sql.tree.With;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,13 +71,19 @@ final class ColumnUses {
     private final Analysis analysis;
     private final List<Mention> mentions = new ArrayList<>();
     private final List<Star> stars = new ArrayList<>();
-    private final Set<Origin> needed = new HashSet<>();
+    private final Multimap<Origin, ValueUse> needed = HashMultimap.create();
     private final Set<Node> openInputs = Sets.newIdentityHashSet();
 
     ColumnUses(Analysis analysis) {
         this.analysis = analysis;
         findMentions();
-        mentions.forEach(mention -> need(mention.field()));
+        var values = new ValueUse.Finder(analysis);
+        Set<Expression> handedOn = handedOn();
+        for (Mention mention : mentions) {
+            needed.put(
+                    Origin.of(mention.field()),
+                    handedOn.contains(mention.expression()) ? ValueUse.NONE : values.of(mention.expression()));
+        }
         all(QuerySpecification.class).forEach(this::findStars);
         stars.stream()
                 .filter(star -> !star.item().getAliases().isEmpty())
@@ -95,7 +105,11 @@ final class ColumnUses {
     }
 
     boolean isNeeded(Field field) {
-        return needed.contains(Origin.of(field));
+        return needed.containsKey(Origin.of(field));
+    }
+
+    Collection<ValueUse> ofValuesOf(Field field) {
+        return needed.get(Origin.of(field));
     }
 
     /** Whether it is all that a table function reads. A model picks its own columns, so it must see those that its table has by then. */
@@ -136,6 +150,24 @@ final class ColumnUses {
                                 call,
                                 call.getName().getPrefix().orElseThrow().getOriginalParts(),
                                 accessor.column().getField()))));
+    }
+
+    /** The mentions that only hand a table's column on, as a star does. Whoever takes it from there is seen to use it. */
+    private Set<Expression> handedOn() {
+        Set<Expression> handedOn = Sets.newIdentityHashSet();
+        all(QuerySpecification.class).forEach(select -> {
+            Set<Origin> given = visibleIn(select).stream().map(Origin::of).collect(toSet());
+            for (SelectItem item : select.getSelect().getSelectItems()) {
+                if (item instanceof SingleColumn column && analysis.isColumnReference(column.getExpression())) {
+                    Origin origin = Origin.of(
+                            analysis.getResolvedField(column.getExpression()).getField());
+                    if (origin.table().isPresent() && given.contains(origin)) {
+                        handedOn.add(column.getExpression());
+                    }
+                }
+            }
+        });
+        return handedOn;
     }
 
     private static List<Identifier> partsOf(Expression reference) {
@@ -251,6 +283,6 @@ final class ColumnUses {
     }
 
     private void need(Field field) {
-        needed.add(Origin.of(field));
+        needed.put(Origin.of(field), ValueUse.WHOLE);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Locale.ENGLISH;
 import static java.util.stream.Collectors.joining;
 
 import dev.weft.sql.tables.catalog.ViewText;
+import dev.weft.sql.trino.admission.AnalysisSize;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.Session;
 import io.trino.spi.ErrorType;
@@ -21,11 +22,15 @@ import io.trino.sql.tree.Query;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Makes the {@link ViewText} of a view, in the session in which its query runs. */
 public record ViewBinder(Session session, StatementAnalyzerFactory analyzers) {
     /** An analysis that serves only to bind, and is never planned. */
     private record Trial(Analysis analysis, Optional<FormerColumns> former) {}
+
+    /** What is kept of a trial. */
+    private record Draft(BoundQuery.Rewritten query, List<String> columns, boolean sourcesDiffer) {}
 
     private static final ScopedValue<Trial> TRIAL = ScopedValue.newInstance();
 
@@ -34,9 +39,9 @@ public record ViewBinder(Session session, StatementAnalyzerFactory analyzers) {
 
     /** Binds a view that is being created. */
     public String bindNew(String written, List<String> columns) {
-        Analysis analysis = analyze(parse(written), Optional.empty());
+        Draft draft = draft(written, _ -> Optional.empty());
         try {
-            return checked(written, analysis, columns);
+            return checked(draft, written, columns);
         } catch (TrinoException e) {
             if (e.getErrorCode().getType() != ErrorType.USER_ERROR) {
                 throw e;
@@ -51,15 +56,18 @@ public record ViewBinder(Session session, StatementAnalyzerFactory analyzers) {
 
     /** Binds a view of an earlier release or of another engine, to those columns of its sources that it was made for. */
     public String bindEarlier(String text, List<String> columns) {
-        String written = SqlFormatter.formatSql(parse(text));
-        Query query = parse(written);
-        var former = new FormerColumns(text, query, lowered(columns));
-        Analysis analysis = analyze(query, Optional.of(former));
+        if (ViewText.isBound(text)) {
+            // Format 5 fixed the columns, and not the fields of their rows.
+            Draft draft = draft(ViewText.toRun(text), _ -> Optional.empty());
+            return draft.query().namesFields() ? checked(draft, ViewText.asWritten(text), columns) : text;
+        }
+        String written = formatted(text);
+        Draft draft = draft(written, query -> Optional.of(new FormerColumns(text, query, lowered(columns))));
         try {
-            return checked(written, analysis, columns);
+            return checked(draft, written, columns);
         } catch (TrinoException e) {
             // What would be refused today still reads as it did, while its sources are as they were.
-            if (former.differ() || !namesIn(analysis).equals(lowered(columns))) {
+            if (draft.sourcesDiffer() || !draft.columns().equals(lowered(columns))) {
                 throw e;
             }
             return text;
@@ -92,9 +100,25 @@ public record ViewBinder(Session session, StatementAnalyzerFactory analyzers) {
         return TRIAL.isBound() && TRIAL.get().analysis().equals(analysis) ? Optional.of(TRIAL.get()) : Optional.empty();
     }
 
-    private String checked(String written, Analysis analysis, List<String> columns) {
-        String bound = SqlFormatter.formatSql(parse(BoundQuery.of(written, analysis)));
-        List<String> found = namesIn(analyze(parse(bound), Optional.empty()));
+    private Draft draft(String formatted, Function<Query, Optional<FormerColumns>> sources) {
+        return AnalysisSize.briefly(() -> {
+            Query query = parse(formatted);
+            Optional<FormerColumns> former = sources.apply(query);
+            Analysis analysis = analyze(query, former);
+            return new Draft(
+                    BoundQuery.of(formatted, analysis),
+                    namesIn(analysis),
+                    former.filter(FormerColumns::differ).isPresent());
+        });
+    }
+
+    private String formatted(String text) {
+        return AnalysisSize.briefly(() -> SqlFormatter.formatSql(parse(text)));
+    }
+
+    private String checked(Draft draft, String written, List<String> columns) {
+        String bound = formatted(draft.query().text());
+        List<String> found = AnalysisSize.briefly(() -> namesIn(analyze(parse(bound), Optional.empty())));
         if (!found.equals(lowered(columns))) {
             throw new TrinoException(
                     INVALID_VIEW, "its query gives the columns %s, and not %s".formatted(found, columns));

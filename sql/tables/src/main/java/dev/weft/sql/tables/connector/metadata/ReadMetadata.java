@@ -106,6 +106,15 @@ abstract class ReadMetadata implements ConnectorMetadata {
     }
 
     @Override
+    public Map<SchemaTableName, ConnectorViewDefinition> getViews(ConnectorSession session, Optional<String> schema) {
+        Map<SchemaTableName, ConnectorViewDefinition> views = new LinkedHashMap<>();
+        for (SchemaTableName name : listViews(session, schema)) {
+            getView(session, name).ifPresent(view -> views.put(name, Relation.View.asWritten(view)));
+        }
+        return views;
+    }
+
+    @Override
     public Iterator<RelationColumnsMetadata> streamRelationColumns(
             ConnectorSession session, Optional<String> schema, UnaryOperator<Set<SchemaTableName>> filter) {
         return filter.apply(new LinkedHashSet<>(listTables(session, schema))).stream()
