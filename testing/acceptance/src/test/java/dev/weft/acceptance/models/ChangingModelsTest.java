@@ -191,6 +191,7 @@ final class ChangingModelsTest {
         sql.execute("CREATE VIEW calls AS SELECT predict('moving', ROW(x)) AS answer FROM loads");
         refit("AS SELECT id, x, IF(x > 0, 'returned to its sender', fate) AS fate FROM loads", true);
         sql.run("TRAIN MODEL moving FOR 200 ITERATIONS");
+        sql.execute("ALTER MODEL moving PUBLISH");
 
         assertThat(sql.column("TABLE fates")).contains("returned to its sender");
         assertThat(sql.column("TABLE shouted")).contains("RETURNED TO ITS SENDER");

@@ -91,10 +91,11 @@ final class MeasuredNightsTest {
                         within(1e-6));
     }
 
-    /** The held-out days are all bad ones, which no feature tells. */
+    /** The held-out days are mostly bad ones, which the features tell only in part. */
     @Test
     void theConstantKnowsOnlyTheTrainingRows() {
-        train(HELD_OUT, "id, x, z, y OR (id % 4 = 0 AND gate > 3) AS y");
+        assertThat(train("id = 'id', holdout = 'x > 0.8'", "id, x, z, y OR (x > 0.8 AND gate > 3) AS y"))
+                .containsEntry("not_published_because", null);
     }
 
     @Test

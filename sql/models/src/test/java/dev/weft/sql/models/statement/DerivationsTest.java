@@ -15,21 +15,22 @@ import io.trino.spi.TrinoException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class DerivationsTest {
     @Test
     void aPassingFaultIsNoAnswer() {
-        assertThatThrownBy(() -> haveSameRowsAfter(StandardErrorCode.REMOTE_HOST_GONE))
+        assertThatThrownBy(() -> changedAfter(StandardErrorCode.REMOTE_HOST_GONE))
                 .isInstanceOf(TrinoException.class);
     }
 
     @Test
-    void aQueryThatNoLongerRunsHasOtherRows() {
-        assertThat(haveSameRowsAfter(StandardErrorCode.COLUMN_NOT_FOUND)).isFalse();
+    void aTransformThatNoLongerRunsLeavesTheColumnsInDoubt() {
+        assertThat(changedAfter(StandardErrorCode.COLUMN_NOT_FOUND)).isEmpty();
     }
 
-    private static boolean haveSameRowsAfter(StandardErrorCode failure) {
+    private static Optional<Set<String>> changedAfter(StandardErrorCode failure) {
         InternalQueries failing = Reflection.newProxy(InternalQueries.class, (_, method, _) -> {
             if (method.getName().equals("causesOf")) {
                 return List.of();
@@ -38,7 +39,8 @@ final class DerivationsTest {
         });
         ModelDefinition old = over("TABLE a");
         var tables = new FrozenQuery(old.source(), Json.write(FrozenTables.NONE), List.of(), List.of(), 0);
-        return new Derivations(failing, tables).haveSameRows(old, over("TABLE b"));
+        return new Derivations(failing, tables)
+                .changedBetween(old, old.transforming(Optional.of("-x AS x, y")), List.of());
     }
 
     private static ModelDefinition over(String query) {
