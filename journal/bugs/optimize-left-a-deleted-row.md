@@ -10,7 +10,7 @@
 
 **Cause.** `optimize` listed the worn files once, and took one that was gone for done. By reading, it also reported success after six rounds that lost their race.
 
-**Fix.** If a file of its list was replaced by anyone else, `Optimization` goes on with the worn files that merges have made since. After 100 lost races in a row it fails, and says so.
+**Fix.** If a file of its list was replaced by anyone else, `TableOptimization` goes on with the worn files that merges have made since. After 100 lost races in a row it fails, and says so.
 
 **Cost.** Only after such a race: two walks over the table's manifests, and perhaps a file that is folded for later deletions.
 

@@ -75,7 +75,7 @@ public final class TableMerger implements AutoCloseable {
 
     /** Folds the deletions and merges the small files that a table had when a statement saw it, and returns how many files it read and wrote. */
     public Map<String, Long> optimize(SchemaTableName name, Table seen) {
-        return new Optimization(this, planner, name, seen).run();
+        return new TableOptimization(this, planner, name, seen).run();
     }
 
     List<MergePlanner.Slice> slices(Table table) {

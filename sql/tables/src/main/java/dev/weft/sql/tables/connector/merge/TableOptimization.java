@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** One {@code optimize}: it folds the deletions and merges the small files that a table had when the statement saw it, or fails. */
-final class Optimization {
+final class TableOptimization {
     /** How many rounds in a row may fail. */
     private static final int FAILED_ROUNDS_MAX = 6;
 
@@ -41,7 +41,7 @@ final class Optimization {
     private long filesRead;
     private long filesWritten;
 
-    Optimization(TableMerger merger, MergePlanner planner, SchemaTableName name, Table seen) {
+    TableOptimization(TableMerger merger, MergePlanner planner, SchemaTableName name, Table seen) {
         this.merger = merger;
         this.planner = planner;
         this.name = name;
