@@ -1,5 +1,6 @@
 package dev.weft.sql.trino;
 
+import dev.weft.sql.trino.internal.SessionRoles;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -291,6 +292,7 @@ final class TrinoModules {
                 .toInstance(new SystemRights(
                         new Access(node.catalog(), listenerSettings.passwords()), binder.getProvider(Metadata.class)));
         binder.bind(QuerySessionSupplier.class).in(Singleton.class);
+ binder.bind(SessionRoles.class).in(Singleton.class);
         OptionalBinder.newOptionalBinder(binder, SessionSupplier.class)
                 .setBinding()
                 .to(InternalSessions.class)

@@ -25,7 +25,7 @@ final class AccessListings {
         return Accounts.all(permissions.snapshot(), kind).stream()
                 .filter(account -> permissions.isAdministrator() || permissions.actsAs(account.name()))
                 .map(account -> List.<Object>of(
-                        account.name(), account.roles().stream().sorted().toList()))
+                        account.name(), permissions.rolesGrantedTo(account.name()).stream().sorted().toList()))
                 .toList();
     }
 
@@ -47,7 +47,7 @@ final class AccessListings {
             return List.of();
         }
         List<Holding> found = new ArrayList<>();
-        Rights rights = Rights.of(permissions.snapshot(), object.key());
+        Rights rights = permissions.rightsOn(object);
         rights.owner().ifPresent(owner -> found.add(new Holding(owner, Optional.empty())));
         for (String grantee : new TreeSet<>(rights.grants().keySet())) {
             if (permissions.manages(object) || permissions.actsAs(grantee)) {

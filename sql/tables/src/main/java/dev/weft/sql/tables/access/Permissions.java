@@ -1,5 +1,9 @@
 package dev.weft.sql.tables.access;
 
+import dev.weft.sql.tables.accounts.Account;
+import java.util.function.Function;
+import com.google.common.collect.Sets;
+import java.util.List;
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
@@ -58,23 +62,24 @@ public final class Permissions {
     private final Snapshot snapshot;
     private final Snapshot current;
     private final InternalQueries queries;
+    private final boolean enforced;
+
+    /** The rights at the snapshot, and the current ones if those are others. */
+    private final List<RightsAt> moments;
+
     private final Set<String> names;
     private final boolean administrator;
-
-    /** The permissions as they were at the snapshot, if that is not the current one. */
-    private final Optional<Permissions> earlier;
 
     Permissions(String login, Snapshot snapshot, Snapshot current, boolean enforced, InternalQueries queries) {
         this.user = Accounts.userOf(login);
         this.snapshot = snapshot;
         this.current = current;
+        this.enforced = enforced;
         this.queries = queries;
-        this.names = enforced ? Accounts.namesOf(current, user) : Set.of(user);
-        this.earlier = current == snapshot
-                ? Optional.empty()
-                : Optional.of(new Permissions(user, snapshot, snapshot, enforced, queries));
-        this.administrator =
-                !enforced || (names.contains(Accounts.ADMINISTRATORS) && heldEarlier(Permissions::isAdministrator));
+        RightsAt then = RightsAt.of(user, snapshot, snapshot, enforced);
+        this.moments = current == snapshot ? List.of(then) : List.of(then, RightsAt.of(user, snapshot, current, enforced));
+        this.names = Sets.intersection(then.names(), moments.getLast().names());
+        this.administrator = always(RightsAt::isAdministrator);
     }
 
     public String user() {
@@ -88,7 +93,7 @@ public final class Permissions {
 
     /** Whether the user has the rights of an owner of that name, by being it or having it as a role. */
     public boolean ownsAs(String login) {
-        return Accounts.isAmong(login, names) && heldEarlier(then -> then.ownsAs(login));
+        return Accounts.isAmong(login, names);
     }
 
     /** Whether the user may give something to an account, whose rights its views and models then lend. */
@@ -99,6 +104,22 @@ public final class Permissions {
     /** The user's own name, and those of all their roles. */
     Set<String> names() {
         return names;
+    }
+
+    /** The roles that the user has, also where nothing is enforced. */
+    public Set<String> roles() {
+        return Set.copyOf(Sets.intersection(Set.copyOf(Accounts.rolesOf(snapshot, user)), Set.copyOf(Accounts.rolesOf(current, user))));
+    }
+
+    /** The roles that an account was granted directly. */
+    Set<String> rolesGrantedTo(String member) {
+        Function<Snapshot, Set<String>> at = moment -> Accounts.find(moment, member).map(Account::roles).orElse(Set.of());
+        return Sets.intersection(at.apply(snapshot), at.apply(current));
+    }
+
+    /** An object's owner and grants, as far as they hold. */
+    Rights rightsOn(Securable object) {
+        return moments.stream().map(at -> at.on(object.key())).reduce(Rights::sharedWith).orElseThrow();
     }
 
     public Snapshot snapshot() {
@@ -133,18 +154,11 @@ public final class Permissions {
      * Whether the user may alter and drop the object, and grant on it. The owner of a schema manages all that is in it.
      */
     public boolean manages(Securable object) {
-        return administrator
-                || (rightsOver(object).anyMatch(rights -> rights.isOwnedByAnyOf(names))
-                        && heldEarlier(then -> then.manages(object)));
+        return always(at -> at.manages(object));
     }
 
     public boolean may(Privilege privilege, Securable object) {
-        if (awaitsItsOwnersWord(object)) {
-            return speaksForOwnerOf(object);
-        }
-        return manages(object)
-                || (granted(rightsOver(object)).contains(privilege)
-                        && heldEarlier(then -> then.may(privilege, object)));
+        return always(at -> at.may(privilege, object));
     }
 
     /** Whether the user may let others read the object, through a view or through what a model knows of it. */
@@ -154,20 +168,16 @@ public final class Permissions {
 
     /** Whether it is a view that lends its owner's rights to a text which its former owner could not have shared. */
     boolean awaitsItsOwnersWord(Securable object) {
-        return object instanceof Securable.Table
-                && Stream.of(snapshot, current)
-                        .anyMatch(at ->
-                                Rights.of(at, object.key()).inherited() && !Handover.runsAsItsInvoker(at, object));
+        return !always(at -> !at.awaitsItsOwnersWord(object));
     }
 
     /** Whether it is a model whose past sources a handover has left closed to its owner, and so to this user. */
     public boolean isLeftOutOf(Model model) {
-        return currentRights(Models.key(model.name())).inherited() && !seesSourceOf(model);
+        return moments.getLast().on(Models.key(model.name())).inherited() && !seesSourceOf(model);
     }
 
     boolean speaksForOwnerOf(Securable object) {
-        return administrator
-                || currentRights(object.key()).owner().filter(this::ownsAs).isPresent();
+        return always(at -> at.speaksForOwnerOf(object));
     }
 
     /** Whether reading something takes the right to share it too, in the analysis that this thread is making. */
@@ -197,14 +207,7 @@ public final class Permissions {
 
     /** Whether the user has any right to the object, and so may know its shape. */
     public boolean sees(Securable object) {
-        return manages(object) || (hasGrantIn(object) && heldEarlier(then -> then.sees(object)));
-    }
-
-    private boolean hasGrantIn(Securable object) {
-        return !Collections.disjoint(granted(rightsOver(object)), object.privileges())
-                || (object instanceof Securable.Schema(String schema)
-                        && Rights.under(current, Tables.prefix(schema)).values().stream()
-                                .anyMatch(rights -> holds(rights, object.privileges())));
+        return always(at -> at.sees(object));
     }
 
     public boolean sees(Model model) {
@@ -220,9 +223,7 @@ public final class Permissions {
 
     /** Whether there is anywhere that the user could put rows. */
     public boolean mayLoad() {
-        return administrator
-                || Rights.under(current, "").values().stream()
-                        .anyMatch(rights -> holds(rights, Set.of(Privilege.CREATE, Privilege.INSERT)));
+        return administrator || always(at -> at.holdsUnder("", Set.of(Privilege.CREATE, Privilege.INSERT)));
     }
 
     public boolean seesSourceOf(Job job) {
@@ -247,7 +248,7 @@ public final class Permissions {
         Provenance provenance = Provenance.of(snapshot, model);
         return sources.get().sees(model, provenance)
                 && (current == snapshot
-                        || new SourceRights(new Permissions(user, current, current, true, queries))
+                        || new SourceRights(atPresent())
                                 .sees(model, provenance));
     }
 
@@ -261,10 +262,11 @@ public final class Permissions {
     }
 
     private boolean inspects(Model model) {
-        Rights rights = currentRights(Models.key(model.name()));
-        return granted(Stream.of(rights)).contains(Privilege.INSPECT)
-                && OpenedSources.cover(rights, names, Provenance.of(snapshot, model))
-                && heldEarlier(then -> then.inspects(model));
+        Provenance provenance = Provenance.of(snapshot, model);
+        return always(at -> {
+            Rights rights = at.on(Models.key(model.name()));
+            return at.grants(rights, Set.of(Privilege.INSPECT)) && OpenedSources.cover(rights, at.names(), provenance);
+        });
     }
 
     private boolean maySelect(String key) {
@@ -291,7 +293,7 @@ public final class Permissions {
     public boolean mayReadAgain(FrozenQuery source) {
         if (current != snapshot) {
             // The analysis below goes by the rights at its snapshot.
-            return new Permissions(user, current, current, true, queries).mayReadAgain(source);
+            return atPresent().mayReadAgain(source);
         }
         FrozenTables frozen = Json.read(source.snapshot(), FrozenTables.class);
         if (closedAmong(frozen).isEmpty()) {
@@ -364,27 +366,12 @@ public final class Permissions {
                         .isPresent();
     }
 
-    private boolean heldEarlier(Predicate<Permissions> right) {
-        return earlier.map(right::test).orElse(true);
+    private boolean always(Predicate<RightsAt> right) {
+        return moments.stream().allMatch(right);
     }
 
-    private boolean holds(Rights rights, Set<Privilege> anyOf) {
-        return rights.isOwnedByAnyOf(names) || !Collections.disjoint(granted(Stream.of(rights)), anyOf);
+    private Permissions atPresent() {
+        return new Permissions(user, current, current, enforced, queries);
     }
 
-    private Stream<Rights> rightsOver(Securable object) {
-        return Stream.concat(Stream.of(object), object.container().stream()).map(each -> currentRights(each.key()));
     }
-
-    /** An object that has been dropped or renamed since the snapshot keeps only its owner, as its grants may have been revoked. */
-    private Rights currentRights(String key) {
-        Rights then = Rights.of(snapshot, key);
-        Rights now = Rights.of(current, key);
-        return now.since() == then.since() ? now : then.withGrants(Map.of());
-    }
-
-    private Set<Privilege> granted(Stream<Rights> all) {
-        return all.flatMap(rights -> names.stream().flatMap(name -> rights.grantedTo(name).stream()))
-                .collect(Collectors.toSet());
-    }
-}

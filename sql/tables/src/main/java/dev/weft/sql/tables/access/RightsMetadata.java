@@ -27,7 +27,7 @@ public interface RightsMetadata extends ConnectorMetadata {
 
     @Override
     default Set<String> listRoles(ConnectorSession session) {
-        return new StandardListings(permissions(session)).roles();
+        return listings(session).roles();
     }
 
     @Override
@@ -37,21 +37,25 @@ public interface RightsMetadata extends ConnectorMetadata {
 
     @Override
     default Set<RoleGrant> listRoleGrants(ConnectorSession session, TrinoPrincipal principal) {
-        return new StandardListings(permissions(session)).ownRoleGrants();
+        return listings(session).ownRoleGrants();
     }
 
     @Override
     default Set<RoleGrant> listApplicableRoles(ConnectorSession session, TrinoPrincipal principal) {
-        return new StandardListings(permissions(session)).applicableRoleGrants();
+        return listings(session).applicableRoleGrants();
     }
 
     @Override
     default List<GrantInfo> listTablePrivileges(ConnectorSession session, SchemaTablePrefix prefix) {
-        return new StandardListings(permissions(session))
+        return listings(session)
                 .tablePrivileges(
                         catalogName(),
                         listTables(session, prefix.getSchema()).stream()
                                 .filter(prefix::matches)
                                 .toList());
+    }
+
+    private StandardListings listings(ConnectorSession session) {
+        return new StandardListings(permissions(session), session.getIdentity().getGroups());
     }
 }

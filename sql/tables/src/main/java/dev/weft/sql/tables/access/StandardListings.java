@@ -19,8 +19,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What {@code information_schema} and Trino's own {@code SHOW} statements say of rights. They show a user what {@link AccessListings} does. */
-public record StandardListings(Permissions user) {
+/**
+ * What {@code information_schema} and Trino's own {@code SHOW} statements say of rights. They show a user what {@link AccessListings} does.
+ *
+ * @param inForce the roles of the statement's session
+ */
+public record StandardListings(Permissions user, Set<String> inForce) {
     private static final List<Privilege> ON_TABLES =
             List.of(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
 
@@ -29,7 +33,7 @@ public record StandardListings(Permissions user) {
     public Set<String> roles() {
         return Accounts.all(user.snapshot(), Account.Kind.ROLE).stream()
                 .map(Account::name)
-                .filter(role -> user.isAdministrator() || user.actsAs(role))
+                .filter(role -> user.isAdministrator() || inForce.contains(role))
                 .collect(Collectors.toSet());
     }
 
@@ -43,7 +47,7 @@ public record StandardListings(Permissions user) {
     public Set<RoleGrant> applicableRoleGrants() {
         return Stream.concat(
                         ownRoleGrants().stream(),
-                        Accounts.rolesOf(user.snapshot(), user.user()).stream().flatMap(this::roleGrantsOf))
+                        inForce.stream().flatMap(this::roleGrantsOf))
                 .collect(Collectors.toSet());
     }
 
@@ -87,11 +91,9 @@ public record StandardListings(Permissions user) {
     }
 
     private Stream<RoleGrant> roleGrantsOf(String member) {
-        Snapshot snapshot = user.snapshot();
-        return Accounts.find(snapshot, member).stream()
-                .flatMap(account -> account.roles().stream())
-                .filter(role -> Accounts.find(snapshot, role).isPresent())
-                .map(role -> roleGrant(member, role));
+        return user.rolesGrantedTo(member).stream().filter(inForce::contains)
+
+    .map(role -> roleGrant(member, role));
     }
 
     private RoleGrant roleGrant(String member, String role) {

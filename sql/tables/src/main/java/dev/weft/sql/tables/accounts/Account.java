@@ -14,6 +14,7 @@ import java.util.UUID;
  * @param roles those granted directly
  * @param id belongs to no other account, and goes with this one through backups
  * @param successor whether a dropped account has had the name
+ * @param handovers how often something that it owned has passed to another
  */
 public record Account(
         int format,
@@ -22,7 +23,8 @@ public record Account(
         Optional<PasswordHash> password,
         Set<String> roles,
         String id,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean successor) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean successor,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) int handovers) {
     /** In the place of an id, for a login that has no account because no password is asked. */
     public static final String NO_ID = "";
 
@@ -54,8 +56,7 @@ public record Account(
                 kind,
                 Optional.empty(),
                 Set.of(),
-                UUID.randomUUID().toString(),
-                false);
+                UUID.randomUUID().toString(), false, 0);
     }
 
     static Account builtIn(String name, Kind kind) {
@@ -68,14 +69,18 @@ public record Account(
     }
 
     public Account identified(String newId, boolean isSuccessor) {
-        return new Account(FORMAT, name, kind, password, roles, newId, isSuccessor);
+        return new Account(FORMAT, name, kind, password, roles, newId, isSuccessor, handovers);
     }
 
     Account withPassword(PasswordHash hash) {
-        return new Account(FORMAT, name, kind, Optional.of(hash), roles, id, successor);
+        return new Account(FORMAT, name, kind, Optional.of(hash), roles, id, successor, handovers);
     }
 
     Account withRoles(Set<String> others) {
-        return new Account(FORMAT, name, kind, password, others, id, successor);
+        return new Account(FORMAT, name, kind, password, others, id, successor, handovers);
+    }
+
+    Account afterHandover() {
+        return new Account(FORMAT, name, kind, password, roles, id, successor, handovers + 1);
     }
 }

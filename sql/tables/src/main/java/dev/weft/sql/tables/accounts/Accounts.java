@@ -134,6 +134,17 @@ public final class Accounts {
         return names.contains(userOf(owner)) && !userOf(owner).equals(PUBLIC);
     }
 
+    static void noteHandover(Transaction.Builder change, String formerOwner) {
+        find(change.snapshot(), userOf(formerOwner)).ifPresent(account -> put(change, account.afterHandover()));
+    }
+
+    /** Whether nothing that an account owned has passed to another between two snapshots. */
+    public static boolean hasKeptAll(Snapshot then, Snapshot now, String login) {
+        return find(then, userOf(login))
+                .flatMap(was -> find(now, was.name()).filter(is -> is.id().equals(was.id()) && is.handovers() == was.handovers()))
+                .isPresent();
+    }
+
     public static void create(Transaction.Builder change, Account account) {
         String name = account.name();
         if (!NAME.matcher(name).matches()) {

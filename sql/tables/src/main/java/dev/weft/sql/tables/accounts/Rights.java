@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.accounts;
 
+import com.google.common.collect.Sets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.base.Json;
@@ -138,6 +139,13 @@ public record Rights(
         return since == other.since && owner.equals(other.owner);
     }
 
+    /** The owner and the grants that both have. */
+    public Rights sharedWith(Rights other) {
+        Rights owned = owner.equals(other.owner) ? this : withoutOwner();
+        return owned.withGrants(Maps.transformEntries(
+                grants, (grantee, held) -> Set.copyOf(Sets.intersection(held, other.grantedTo(grantee)))));
+    }
+
     public Transaction.Put asRecord(String key) {
         return new Transaction.Put(key, Json.write(this), List.of());
     }
@@ -184,8 +192,7 @@ public record Rights(
                     .map(was -> new Identity(was.id.replaced(), was.copy, was.originals))
                     .orElseGet(() -> Identity.of(SourceId.fresh()));
             Rights owned = passesToMaker && !old.isOwnedBy(maker) ? old.withOwner(maker) : old;
-            change.requireUnchanged(key(object))
-                    .put(key(object), owned.withIdentity(identity).withInherited(false));
+            put(change, object, owned.withIdentity(identity).withInherited(false));
         }
     }
 
@@ -194,13 +201,7 @@ public record Rights(
             Transaction.Builder change, String object, String maker, Snapshot seen, boolean inherited) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         Rights old = of(change.snapshot(), object);
-        change.requireUnchanged(key(object))
-                .put(
-                        key(object),
-                        fresh(maker, seen)
-                                .withGrants(old.grants)
-                                .withOpened(old.opened)
-                                .withInherited(inherited));
+        put(change, object, fresh(maker, seen).withGrants(old.grants).withOpened(old.opened).withInherited(inherited));
     }
 
     /**
@@ -306,6 +307,7 @@ public record Rights(
     }
 
     public static void put(Transaction.Builder change, String object, Rights rights) {
+        of(change.snapshot(), object).owner.filter(former -> !rights.isOwnedBy(former)).ifPresent(former -> Accounts.noteHandover(change, former));
         change.requireUnchanged(key(object)).put(key(object), rights);
     }
 

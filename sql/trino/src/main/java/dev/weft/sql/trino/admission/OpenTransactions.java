@@ -27,7 +27,7 @@ public final class OpenTransactions {
 
     private final TransactionManager transactions;
     private final Map<TransactionId, String> users = new HashMap<>();
-    private final Map<TransactionId, Set<String>> roles = new HashMap<>();
+    
 
     @Inject
     OpenTransactions(TransactionManager transactions) {
@@ -41,7 +41,7 @@ public final class OpenTransactions {
                     && query.getBasicQueryInfo().getQueryType().equals(Optional.of(QueryType.DATA_DEFINITION))) {
                 query.getFullQueryInfo()
                         .getStartedTransactionId()
-                        .ifPresent(id -> add(id, query.getSession().getIdentity()));
+                        .ifPresent(id -> add(id, query.getSession().getUser()));
             }
         });
     }
@@ -49,7 +49,7 @@ public final class OpenTransactions {
     /** Throws unless the user may start another. Those that are being started at the same time are not yet counted. */
     synchronized void requireRoom(String user) {
         users.keySet().removeIf(id -> !transactions.transactionExists(id));
-        roles.keySet().retainAll(users.keySet());
+        
         if (Collections.frequency(users.values(), user) >= OPEN_EACH_MAX
                 || (users.size() >= OPEN_MAX && !user.equals(Accounts.ADMIN))) {
             throw new TrinoException(
@@ -77,13 +77,8 @@ public final class OpenTransactions {
         Permissions.require(users.getOrDefault(id, user).equals(user), "use another user's transaction");
     }
 
-    /** A role that was granted since does not reach back to a transaction's snapshot. */
-    public synchronized Optional<Set<String>> rolesAtStartOf(TransactionId id) {
-        return Optional.ofNullable(roles.get(id));
+    private synchronized void add(TransactionId id, String starter) {
+        users.put(id, starter);
     }
 
-    private synchronized void add(TransactionId id, Identity starter) {
-        users.put(id, starter.getUser());
-        roles.put(id, starter.getGroups());
     }
-}

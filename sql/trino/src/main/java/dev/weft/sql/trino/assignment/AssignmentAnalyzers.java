@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.assignment;
 
+import dev.weft.sql.trino.internal.SessionRoles;
 import static io.trino.spi.StandardErrorCode.INVALID_VIEW;
 import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 
@@ -50,7 +51,7 @@ import java.util.stream.IntStream;
 
 /**
  * Does the part of guarding assignments that needs a statement's syntax or its analysis. It prepares UPDATE and MERGE
- * for {@link CheckAssignments}, and refuses a view whose columns have become too narrow for its query. Since every analysis passes here, it also has {@link LongStatements} count their memory, and shows them to the {@link Bypass}.
+ * for {@link CheckAssignments}, and refuses a view whose columns have become too narrow for its query. Since every analysis passes here, it also has {@link LongStatements} count their memory and {@link SessionRoles} correct their roles, and shows them to the {@link Bypass}.
  */
 public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     private static final PrivateField<Map<NodeRef<Table>, Query>> NAMED_QUERIES =
@@ -60,6 +61,7 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
     private final TypeCoercion coercion;
     private final Provider<LongStatements> memory;
     private final Provider<Bypass> bypass;
+    private final SessionRoles roles;
 
     @Inject
     AssignmentAnalyzers(
@@ -68,10 +70,11 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
             Tracer tracer,
             TypeManager types,
             Provider<LongStatements> memory,
-            Provider<Bypass> bypass) {
+            Provider<Bypass> bypass, SessionRoles roles) {
         super(statementAnalyzers, rewrite, tracer);
         this.memory = memory;
         this.bypass = bypass;
+        this.roles = roles;
         coercion = new TypeCoercion(types::getType);
     }
 
@@ -92,6 +95,9 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
 
     private Analysis analyze(Session session, Statement statement, Function<Statement, Analysis> analyzer) {
         Analysis analysis = memory.get().analyze(session, statement, () -> analyzer.apply(encloseValues(statement)));
+        if (roles.correct(session, statement, analysis)) {
+            return analyze(session, statement, analyzer);
+        }
         NAMED_QUERIES.get(analysis).forEach((name, query) -> checkView(analysis, name.getNode(), query));
         bypass.get().analyzed(session, analysis);
         return analysis;

@@ -62,6 +62,6 @@ public final class SystemRights extends DisabledSystemSecurityMetadata {
 
     private StandardListings listings(Session session) {
         SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
-        return new StandardListings(access.permissions(session.getUser()));
+        return new StandardListings(access.permissions(session.getUser()), session.getIdentity().getGroups());
     }
 }

@@ -35,24 +35,18 @@ public record InternalSessions(
     public Session createSession(QueryId id, Span span, SessionContext context) {
         Session bare = ordinary.createSession(id, span, context);
         Optional<InternalQuery> internal = scopes.internalQuery(context.getTraceToken(), bare.getUser());
-        Set<String> roles = new HashSet<>(rolesOf(bare.getUser(), internal));
-        context.getTransactionId().ifPresent(transaction -> {
-            transactions.requireOwn(transaction, bare.getUser());
-            transactions.rolesAtStartOf(transaction).ifPresent(roles::retainAll);
-        });
+        context.getTransactionId().ifPresent(transaction -> transactions.requireOwn(transaction, bare.getUser()));
         Session session = Session.builder(bare)
-                .setIdentity(Identity.from(bare.getIdentity())
-                        .withGroups(roles)
-                        .withEnabledRoles(roles)
-                        .build())
+                .setIdentity(SessionRoles.with(bare.getIdentity(), Set.copyOf(rolesOf(bare.getUser(), internal))))
                 .build();
-        return internal.map(query -> QueryOrigin.ofSystem(session)
+
+    return internal.map(query -> QueryOrigin.ofSystem(session)
                         .setStart(query.settings().start())
                         .build())
                 .orElseGet(() -> QueryOrigin.ofClient(onUsualNodes(session), admission.isWithinShare(id)));
     }
 
-    /** A frozen query keeps the roles that it had, so that it gives the same rows again. */
+    /** A frozen query keeps the roles that it had, so that it gives the same rows again. A client's are a first guess, for {@link SessionRoles}. */
     private List<String> rolesOf(String user, Optional<InternalQuery> internal) {
         return internal.map(query -> query.frozen().roles())
                 .filter(frozen -> !frozen.isEmpty())

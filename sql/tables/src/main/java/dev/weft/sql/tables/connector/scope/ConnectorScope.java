@@ -296,7 +296,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
         releases.add(release);
     }
 
-    synchronized <T> T reachingCatalog(Supplier<T> call) {
+    public synchronized <T> T reachingCatalog(Supplier<T> call) {
         try {
             return waits.isPresent() ? waits.get().unlessKnown(call) : call.get();
         } catch (CatalogUnavailable e) {
