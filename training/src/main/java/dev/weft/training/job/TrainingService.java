@@ -1,5 +1,7 @@
 package dev.weft.training.job;
 
+import dev.weft.training.source.Reading;
+import java.util.Set;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
@@ -187,19 +189,23 @@ public final class TrainingService implements AutoCloseable {
                 }
                 Job job = draft.apply(snapshot);
                 Transaction.Builder change = JobDrawings.handOver(Jobs.submit(snapshot, job), job, drawn);
-                return rider.apply(Provenance.add(change, model, source.readings()))
+                Set<Reading> read = readsNothing(asked, model, pinned) ? Set.of() : source.readings();
+                return rider.apply(Provenance.add(change, model, read))
                         .build();
             });
             return alreadyOrdered(decidedAt, model, trainRequest).orElseGet(() -> new Accepted(draft.apply(decidedAt)));
         }
     }
 
+    private static boolean readsNothing(TrainRequest asked, Model model, Snapshot snapshot) {
+        return asked.extent().equals(new TrainRequest.Iterations(0)) && Versions.latest(snapshot, model).isPresent();
+    }
+
     /** A job of no iterations reads nothing of today's tables, so it works even if the model's query no longer does. */
     private FrozenQuery sourceFor(TrainRequest asked, Model model, Snapshot snapshot) {
         Optional<TrainingRecipe> last =
                 Versions.latest(snapshot, model).map(latest -> Versions.recipeOf(snapshot, model, latest));
-        if (last.isPresent() && asked.extent().equals(new TrainRequest.Iterations(0))) {
-            return last.get().source();
+        if (readsNothing(asked, model, snapshot)) { return last.orElseThrow().source();
         }
         FrozenQuery source = feeds.freeze(model.definition().trainingSource(), snapshot);
         last.flatMap(recipe -> feeds.typeChangeSince(

@@ -33,11 +33,13 @@ public record Provenance(@JsonProperty(Provenance.FIELD) Set<Reading> readings) 
     }
 
     public static Transaction.Builder add(Transaction.Builder transaction, Model model, Collection<Reading> more) {
-        Provenance before = of(transaction.snapshot(), model);
-        Provenance after = before.plus(more);
-        return after.equals(before)
+        return put(transaction, model, of(transaction.snapshot(), model).plus(more));
+    }
+
+    public static Transaction.Builder put(Transaction.Builder transaction, Model model, Provenance provenance) {
+        return provenance.equals(of(transaction.snapshot(), model))
                 ? transaction
-                : transaction.requireUnchanged(key(model)).put(key(model), after);
+                : transaction.requireUnchanged(key(model)).put(key(model), provenance);
     }
 
     /** No object is of two editions, so those count as an unknown one. A table that is replaced every night then takes no more room. */

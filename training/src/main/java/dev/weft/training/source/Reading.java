@@ -1,5 +1,6 @@
 package dev.weft.training.source;
 
+import com.google.common.collect.ImmutableSortedSet;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -15,9 +16,10 @@ import java.util.Set;
  * @param table its quoted name within an attached catalog. The source then has the lineage of the catalog and the edition of the table
  * @param through the views around it
  * @param place formats before 5 recorded none
+ * @param readers digests of the accounts that could read it when it came into a model of theirs. Owning a model does not count as that
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record Reading(SourceId source, Optional<String> table, Set<View> through, Optional<Place> place) {
+public record Reading(SourceId source, Optional<String> table, Set<View> through, Optional<Place> place, Set<String> readers) {
     /**
      * Where a stored table or view stood when it was read, and whose it was. Both outlast it, and are the same for a table that a
      * nightly run builds anew.
@@ -53,10 +55,15 @@ public record Reading(SourceId source, Optional<String> table, Set<View> through
     public Reading {
         Objects.requireNonNull(source);
         through = ImmutableSet.copyOf(Objects.requireNonNullElse(through, Set.of()));
+        readers = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(readers, Set.<String>of()));
     }
 
     public static Reading of(SourceId source, Set<View> through) {
-        return new Reading(source, Optional.empty(), through, Optional.empty());
+        return new Reading(source, Optional.empty(), through, Optional.empty(), Set.of());
+    }
+
+    public Reading by(Set<String> others) {
+        return new Reading(source, table, through, place, others);
     }
 
     public Set<SourceId> views() {
@@ -69,7 +76,6 @@ public record Reading(SourceId source, Optional<String> table, Set<View> through
                 table,
                 through.stream()
                         .map(view -> view.withId(view.id.inUnknownEdition()))
-                        .collect(toImmutableSet()),
-                place);
+                        .collect(toImmutableSet()), place, readers);
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.training.job;
 
+import dev.weft.training.model.Provenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,7 +116,7 @@ final class LostVersionsTest {
         });
         var clone = new Model("clone", "other", Instant.EPOCH, model.definition(), model.inputs());
 
-        commands().clone(model, VersionSelector.LATEST, clone, UnaryOperator.identity());
+        commands().clone(model, VersionSelector.LATEST, clone, snapshot -> Provenance.of(snapshot, model), UnaryOperator.identity());
 
         assertThat(Versions.latest(staged.now(), clone).map(Version::minCopies)).contains(2);
     }

@@ -1,5 +1,6 @@
 package dev.weft.simulation.training;
 
+import dev.weft.training.model.Provenance;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -136,6 +137,6 @@ record Statements(World world, Boot gateway) {
                 : model.goingOnFrom(Versions.definedFor(snapshot, model, Versions.get(snapshot, model, version)));
         Model clone =
                 new Model(name, Long.toHexString(world.random.nextLong()), Jdk.now(), base.definition(), base.inputs());
-        versions().clone(model, version, clone, UnaryOperator.identity());
+        versions().clone(model, version, clone, snapshot -> Provenance.of(snapshot, model), UnaryOperator.identity());
     }
 }

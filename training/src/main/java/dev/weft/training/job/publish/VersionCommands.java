@@ -1,5 +1,6 @@
 package dev.weft.training.job.publish;
 
+import java.util.function.Function;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -77,18 +78,19 @@ public record VersionCommands(ClusterNode cluster, Store store) {
      * would have. A model that has no version yet gives only its definition and its encoding.
      *
      * @param model the original, as it was when the clone's record was made from it
+     * @param provenance that of the clone, from the snapshot at which the original is copied
      * @param rider adds to the transaction that creates the model, or replaces it with one that does nothing
      * @return the snapshot to which the change was made
      */
     public Snapshot clone(
-            Model model, VersionSelector selector, Model clone, UnaryOperator<Transaction.Builder> rider) {
+            Model model, VersionSelector selector, Model clone, Function<Snapshot, Provenance> provenance, UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
             if (!ModelRef.to(model).get(pin.snapshot()).equals(model)) {
                 throw new ModelException(
                         ModelException.Reason.BUSY,
                         "Model '%s' was changed just now; try again".formatted(model.name()));
             }
-            Set<Reading> inherited = Provenance.of(pin.snapshot(), model).readings();
+            Set<Reading> inherited = provenance.apply(pin.snapshot()).readings();
             UnaryOperator<Transaction.Builder> complete =
                     change -> rider.apply(pin.guard(Provenance.add(change, clone, inherited)));
             if (selector.equals(VersionSelector.LATEST)

@@ -1,5 +1,9 @@
 package dev.weft.sql.io.backup;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
+import dev.weft.training.model.Provenance;
+import dev.weft.sql.tables.access.Readers;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
@@ -33,8 +37,7 @@ record RestoredRights(Snapshot now, Snapshot backup, boolean ownBackup) {
     }
 
     List<Put> appliedTo(List<Put> records) {
-        return records.stream()
-                .map(record -> new Put(record.key(), adapted(record), record.roots()))
+        return records.stream().map(record -> new Put(record.key(), adapted(record), record.roots()))
                 .toList();
     }
 
@@ -50,6 +53,13 @@ record RestoredRights(Snapshot now, Snapshot backup, boolean ownBackup) {
                     old.identity().map(identity -> Lineages.ofRestored(identity, now)),
                     old.inherited(),
                     Map.of()));
+        }
+        // Another cluster's logins are other people, though they have the same marks.
+        if (record.key().startsWith(Provenance.PREFIX) && !ownBackup) {
+            Set<String> same = Readers.marksOfAccounts(backup, this::isSameUser);
+            return Json.write(Provenance.of(Json.read(record.json(), Provenance.class).readings().stream()
+                    .map(reading -> reading.by(Sets.intersection(reading.readers(), same)))
+                    .toList()));
         }
         if (record.key().startsWith(Models.PREFIX)) {
             Model model = Json.read(record.json(), Model.class);

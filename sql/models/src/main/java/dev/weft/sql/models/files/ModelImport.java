@@ -1,5 +1,6 @@
 package dev.weft.sql.models.files;
 
+import dev.weft.sql.tables.access.Readers;
 import static dev.weft.training.model.ModelException.invalid;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -55,12 +56,13 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
     /** An encoding has ten tokens for each input, so this is a quarter of a million inputs with the smallest heap. */
     private static final long ENCODING_TOKENS_MAX = Heap.BYTES / 200;
 
-    Version run(PinnedSnapshot pin, Model before, InputStream file) throws IOException {
+    /** @param importer has the file, and so knows all that it holds. The model's owner may be somebody else */
+    Version run(PinnedSnapshot pin, Model before, InputStream file, String importer) throws IOException {
         ModelChanges.requireUntrained(pin.snapshot(), before);
         Safetensors head = Safetensors.read(file, memory::addOnHeap);
         requireFitForVersion0(before, head);
         FrozenQuery source = feeds.freeze(before.definition().trainingSource(), pin.snapshot());
-        List<Reading> readings = new ArrayList<>(readingsIn(head, pin.snapshot(), before));
+        List<Reading> readings = new ArrayList<>(Readers.alsoBy(importer, pin.snapshot(), readingsIn(head, pin.snapshot(), before)));
         readings.addAll(source.readings());
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();

@@ -1,5 +1,6 @@
 package dev.weft.sql.models.input;
 
+import dev.weft.sql.tables.access.Readers;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.DataFormat;
@@ -67,7 +68,7 @@ final class SourceFreezer {
                 now.toEpochMilli(),
                 DataFormat.CURRENT,
                 attached,
-                Readings.of(description, snapshot),
+                Readers.of(description, snapshot, query.user()),
                 Optional.of(contentOf(abridged)));
     }
 

@@ -337,16 +337,9 @@ record ChangingStatements(
             List<String> changes = new ArrayList<>(inWords(KeptLabel.changes(old.target(), aligned.target())));
             changes.addAll(DefinitionChanges.between(seen, old, defined, aligned));
             noteNeeded(snapshot, seen, recipe, changes);
-            var fed = fedBy(seen, Provenance.of(snapshot, candidate).readings());
-            boolean closed = access.copyStaysClosed(snapshot, candidate, seen);
-            UnaryOperator<Transaction.Builder> rider = commit -> {
-                if (closed) {
-                    String key = Models.key(seen.name());
-                    Rights.put(commit, key, Rights.of(commit.snapshot(), key).withInherited(true));
-                }
-                return fed.apply(commit);
-            };
-            return result(seen, change.promote(goingOn, version, defined.inputs(), rider), changes);
+            var rider = fedBy(seen, access.provenanceFor(seen.definition().source().user(), snapshot, candidate).readings());
+
+    return result(seen, change.promote(goingOn, version, defined.inputs(), rider), changes);
         }
     }
 

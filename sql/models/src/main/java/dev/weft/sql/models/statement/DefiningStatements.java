@@ -149,8 +149,7 @@ final class DefiningStatements {
                             .guardAndEnd(owned(
                                     Provenance.add(ModelChanges.create(snapshot, model), model, frozen.readings()),
                                     model,
-                                    before,
-                                    /* closed= */ false))
+                                    before))
                             .requireAbsent(Tables.schemaKey(model.name()))
                             .build()
                     : Transaction.on(snapshot).build());
@@ -208,17 +207,11 @@ final class DefiningStatements {
         Model model = new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, base.inputs());
         limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
         model.requireChancesToFit(store);
-        boolean closed = Models.find(before, clone.model())
-                .filter(replaced -> Rights.of(before, Models.key(replaced.name()))
-                        .isOwnedBy(definition.source().user()))
-                .filter(replaced -> access.copyStaysClosed(before, original, replaced))
-                .isPresent();
-        Snapshot decidedAt = versions.clone(
-                original,
-                clone.version(),
-                model,
-                change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
-                        ? owned(change, model, before, closed).requireAbsent(Tables.schemaKey(model.name()))
+        
+
+    Snapshot decidedAt = versions.clone(
+                original, clone.version(), model, snapshot -> access.provenanceFor(definition.source().user(), snapshot, original), change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
+                        ? owned(change, model, before).requireAbsent(Tables.schemaKey(model.name()))
                         : Transaction.on(change.snapshot()));
         return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
                 .map(List::<Object>of)
@@ -287,9 +280,9 @@ final class DefiningStatements {
                 context.scope().snapshot(), Models.key(model), context.session().getUser());
     }
 
-    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen, boolean closed) {
+    private static Transaction.Builder owned(Transaction.Builder change, Model model, Snapshot seen) {
         Rights.claimAfresh(
-                change, Models.key(model.name()), model.definition().source().user(), seen, closed);
+                change, Models.key(model.name()), model.definition().source().user(), seen);
         return change;
     }
 

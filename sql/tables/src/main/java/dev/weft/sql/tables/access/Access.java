@@ -72,20 +72,9 @@ public final class Access {
                 user, snapshot, scope.spansStatements() ? catalog.latest() : snapshot, enforced, queries);
     }
 
-    /**
-     * Whether a model of a role must keep its sources closed to that role, as after a handover, once a member has put a copy of another model in
-     * its place. The member may have read more than the role could.
-     */
-    public boolean copyStaysClosed(Snapshot snapshot, Model original, Model target) {
-        Rights rights = Rights.of(snapshot, Models.key(target.name()));
-        Set<Reading> known =
-                rights.inherited() ? Set.of() : Provenance.of(snapshot, target).readings();
-        return rights.owner()
-                .filter(owner ->
-                        Accounts.find(snapshot, owner, Account.Kind.ROLE).isPresent())
-                .map(role -> permissions(role, snapshot))
-                .filter(role -> !role.isAdministrator() && !new SourceRights(role).seesAllBeyond(known, original))
-                .isPresent();
+    /** What has fed a model, as it is recorded when the model, or a copy of it, passes to an owner. Whoever sends it there may have read more. */
+    public Provenance provenanceFor(String owner, Snapshot snapshot, Model model) {
+        return new SourceRights(permissions(owner, snapshot)).takenOver(model);
     }
 
     void connect(InternalQueries gatewayQueries) {

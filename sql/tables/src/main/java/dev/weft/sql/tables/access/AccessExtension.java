@@ -338,8 +338,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
             Set<String> marks = OpenedSources.marksFor(permissions, Models.get(change.snapshot(), name));
             Map<String, Set<String>> opened = new HashMap<>(rights.opened());
             statement.grantees().forEach(grantee -> opened.put(grantee, marks));
-            rights = rights.withOpened(opened)
-                    .withInherited(rights.inherited() && !rights.isOwnedByAnyOf(statement.grantees()));
+            rights = rights.withOpened(opened);
         }
         Rights.put(change, object.key(), rights);
     }

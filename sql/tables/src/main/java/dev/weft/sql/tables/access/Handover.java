@@ -61,7 +61,12 @@ record Handover(
         }
         Rights handed = old.withOwner(receiver).withGrants(keepsGrants() ? old.grants() : Map.of());
         runAs(change, object.key(), receiver);
-        Rights.put(change, object.key(), handed.withInherited(mustStayClosed(now, old)));
+        // A view would be open to those with rights to its schema.
+        Rights.put(change, object.key(), handed.withInherited(object instanceof Securable.Table && (old.inherited() || !shareable)));
+        if (object instanceof Securable.Model(String name)) {
+            Model model = Models.get(now, name);
+            Provenance.put(change, model, access.provenanceFor(receiver, now, model));
+        }
         CatalogQuota.checked(change);
     }
 
@@ -113,16 +118,19 @@ record Handover(
                 && query.filter(text -> isClosedToReceiver(text, after)).isPresent()) {
             sentences.add("Its query does not run with the rights of %s; grant what it reads".formatted(receiver));
         }
-        if (Rights.of(after, object.key()).inherited()) {
+        if (object instanceof Securable.Model(String name)) {
+            Models.find(after, name)
+                    .filter(model -> access.enforced()
+                            && !new SourceRights(access.permissions(receiver, after)).hasReadAllOf(model, Provenance.of(after, model)))
+                    .ifPresent(_ -> sentences.add("What it knows of its sources stays closed to %s; GRANT INSPECT opens that".formatted(receiver)));
+        } else if (Rights.of(after, object.key()).inherited()) {
             sentences.add(
-                    object instanceof Securable.Model
-                            ? "What it knows of its sources stays closed to %s; GRANT INSPECT opens that"
-                                    .formatted(receiver)
-                            : lendsNothing
-                                    ? "No model, and no view for others, can read it until its owner grants on it"
-                                    : "Only its owner can read it, until that owner grants on it");
+                    lendsNothing
+                            ? "No model, and no view for others, can read it until its owner grants on it"
+                            : "Only its owner can read it, until that owner grants on it");
         }
-        return sentences.isEmpty() ? Optional.empty() : Optional.of(String.join(". ", sentences));
+
+    return sentences.isEmpty() ? Optional.empty() : Optional.of(String.join(". ", sentences));
     }
 
     private boolean isClosedToReceiver(SourceQuery text, Snapshot after) {
@@ -134,16 +142,7 @@ record Handover(
         }
     }
 
-    /** A view would be open to those with rights to its schema, and a model's past sources to its owner. */
-    private boolean mustStayClosed(Snapshot now, Rights old) {
-        if (object instanceof Securable.Model(String name)) {
-            Model model = Models.get(now, name);
-            Permissions heir = access.permissions(receiver, now);
-            return !heir.isAdministrator()
-                    && !new SourceRights(heir).sees(model, Provenance.of(now, model), /* owner= */ false);
-        }
-        return old.inherited() || !shareable;
-    }
+    
 
     private static void check(Permissions giver, Transaction.Builder change, Securable object, String receiver) {
         Permissions.require(giver.manages(object), "hand over " + object);

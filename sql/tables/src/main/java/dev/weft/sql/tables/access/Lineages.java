@@ -66,7 +66,7 @@ public final class Lineages {
                 reading.through().stream()
                         .map(view -> view.withId(orCopy(view.id())))
                         .collect(Collectors.toSet()),
-                reading.place());
+                reading.place(), reading.readers());
     }
 
     private SourceId orCopy(SourceId source) {

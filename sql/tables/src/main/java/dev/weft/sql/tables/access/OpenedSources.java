@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.access;
 
+import java.util.function.Predicate;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.access.Lineages.Heir;
 import dev.weft.sql.tables.accounts.Account;
@@ -51,6 +52,11 @@ final class OpenedSources {
 
     /** Whether the grants to a user's names cover all that has fed a model. */
     static boolean cover(Rights rights, Set<String> names, Provenance provenance) {
+        return provenance.readings().stream().allMatch(covered(rights, names, provenance));
+    }
+
+    /** Tells which of a model's readings the grants to some names cover. */
+    static Predicate<Reading> covered(Rights rights, Set<String> names, Provenance provenance) {
         Set<String> marks = names.stream()
                 .flatMap(name -> rights.opened().getOrDefault(name, Set.of()).stream())
                 .collect(Collectors.toCollection(HashSet::new));
@@ -60,7 +66,12 @@ final class OpenedSources {
                 .map(OpenedSources::lineageMark)
                 .toList()
                 .forEach(marks::add);
-        return provenance.readings().stream().map(OpenedSources::lineageMark).allMatch(marks::contains);
+        return reading -> marks.contains(lineageMark(reading));
+    }
+
+    /** Tells which of a model's readings have been opened to its owner. */
+    static Predicate<Reading> coveredForOwner(Rights rights, Provenance provenance) {
+        return covered(rights, rights.owner().map(Accounts::userOf).map(Set::of).orElse(Set.of()), provenance);
     }
 
     /** What is gone goes by who owned it when it was read. */
@@ -68,14 +79,9 @@ final class OpenedSources {
         if (!heirs.isEmpty()) {
             return heirs.stream().allMatch(heir -> giver.mayShare(heir.object()));
         }
-        Set<String> own = giver.names().stream()
-                .filter(giver::ownsAs)
-                .flatMap(name -> Accounts.find(giver.snapshot(), name).stream())
-                .flatMap(account -> Stream.of(account.id(), Account.NO_ID)
-                        .filter(account::isMeantBy)
-                        .map(id -> Readings.markOf(account.name(), id)))
-                .collect(Collectors.toSet());
-        return reading.place()
+        Set<String> own = Readers.marksOf(giver);
+
+    return reading.place()
                 .filter(place -> !Collections.disjoint(place.owners(), own))
                 .isPresent();
     }

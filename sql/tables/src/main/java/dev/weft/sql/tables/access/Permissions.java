@@ -171,9 +171,9 @@ public final class Permissions {
         return !always(at -> !at.awaitsItsOwnersWord(object));
     }
 
-    /** Whether it is a model whose past sources a handover has left closed to its owner, and so to this user. */
+    /** Whether the model knows of sources that this user, though she may own it, has never been able to read. */
     public boolean isLeftOutOf(Model model) {
-        return moments.getLast().on(Models.key(model.name())).inherited() && !seesSourceOf(model);
+        return !administrator && !sources.get().hasReadAllOf(model, Provenance.of(snapshot, model)) && !seesSourceOf(model);
     }
 
     boolean speaksForOwnerOf(Securable object) {

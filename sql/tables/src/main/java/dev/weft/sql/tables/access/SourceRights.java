@@ -1,5 +1,8 @@
 package dev.weft.sql.tables.access;
 
+import java.util.Collections;
+import com.google.common.collect.Sets;
+import java.util.function.Predicate;
 import com.google.common.base.Suppliers;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries.Description;
@@ -54,47 +57,57 @@ final class SourceRights {
     }
 
     boolean sees(Model model, Provenance provenance) {
-        Rights rights = Rights.of(snapshot, Models.key(model.name()));
-        return sees(model, provenance, rights.isOwnedByAnyOf(user.names()) && !rights.inherited());
-    }
-
-    /** @param owner whether the user counts as having read the sources, and so needs a right only to what is left of them */
-    boolean sees(Model model, Provenance provenance, boolean owner) {
         SourceQuery query = model.definition().trainingSource();
-        return readByRunning(query, owner)
-                .filter(open -> provenance.readings().stream()
-                        .allMatch(reading -> isOpen(reading, open)
-                                || mayRead(lineages.get().withCopies(reading), open, query, owner)))
+        Predicate<Reading> known = knownAsOwner(model, provenance);
+        return readByRunning(query, owns(model))
+                .filter(open -> provenance.readings().stream().allMatch(reading -> mayKnow(reading, open, query, known.test(reading))))
                 .isPresent();
     }
 
-    /** Whether the user may read, as any reader must, each of a model's sources that is not a known one or a rebuild of it. */
-    boolean seesAllBeyond(Set<Reading> known, Model model) {
-        List<Reading> others = Provenance.of(snapshot, model).readings().stream()
-                .filter(reading -> known.stream().noneMatch(old -> isRebuildOf(old, reading)))
-                .toList();
-        return others.isEmpty() || sees(model, Provenance.of(others), /* owner= */ false);
+    /** Whether the user owns the model, and could once read all that has fed it. */
+    boolean hasReadAllOf(Model model, Provenance provenance) {
+        return owns(model) && provenance.readings().stream().allMatch(knownAsOwner(model, provenance));
     }
 
-    /** Views that were around the old one count by their names, since a nightly run builds them anew too. */
-    private static boolean isRebuildOf(Reading old, Reading later) {
-        boolean sameSource = old.source().lineage().equals(later.source().lineage())
-                && old.table().equals(later.table());
-        return (sameSource || (old.place().isPresent() && old.place().equals(later.place())))
-                && old.through().stream()
-                        .filter(view -> view.lentAs().isPresent())
-                        .allMatch(view -> later.through().stream()
-                                .map(Reading.View::lentAs)
-                                .anyMatch(view.lentAs()::equals));
+    /** A model's readings for when it, or a copy, becomes this user's. The user is recorded as a reader of those that are open to her now. */
+    Provenance takenOver(Model model) {
+        Provenance provenance = Provenance.of(snapshot, model);
+        SourceQuery query = model.definition().trainingSource();
+        Predicate<Reading> known = knownAsOwner(model, provenance);
+        Supplier<Set<Reading>> open = Suppliers.memoize(() -> readByRunning(query, false).orElse(Set.of()));
+        Set<String> own = Readers.marksOf(user);
+        Set<String> mark = Set.of(Readers.markOf(snapshot, user.user()));
+        return Provenance.of(provenance.readings().stream()
+                .map(reading -> user.isAdministrator() || mayKnow(reading, open.get(), query, known.test(reading))
+                        ? reading.by(Sets.union(Sets.intersection(reading.readers(), own), mark))
+                        : reading)
+                .toList());
+    }
+
+    private boolean owns(Model model) {
+        return Rights.of(snapshot, Models.key(model.name())).isOwnedByAnyOf(user.names());
+    }
+
+    /** The readings that a model's owner could read, or that a grant of {@link Privilege#INSPECT} to that owner covers. */
+    private Predicate<Reading> knownAsOwner(Model model, Provenance provenance) {
+        if (!owns(model)) {
+            return _ -> false;
+        }
+        Set<String> own = Readers.marksOf(user);
+        return OpenedSources.coveredForOwner(Rights.of(snapshot, Models.key(model.name())), provenance)
+                .or(reading -> !Collections.disjoint(reading.readers(), own));
+    }
+
+    /** @param known whether the user needs a right only to what is left of the source */
+    private boolean mayKnow(Reading reading, Set<Reading> open, SourceQuery query, boolean known) {
+        return isOpen(reading, open) || mayRead(lineages.get().withCopies(reading), open, query, known);
     }
 
     private static boolean isOpen(Reading reading, Set<Reading> open) {
         return isAmong(reading, open) && !reading.source().equals(SourceId.NOTHING);
     }
 
-    private boolean mayRead(Reading reading, Set<Reading> open, SourceQuery query, boolean owner) {
-        return isOpen(reading, open)
-                || ((owner || reading.source().edition().equals(ANY_EDITION)) && mayReadWhatIsLeft(reading, query))
+    private boolean mayRead(Reading reading, Set<Reading> open, SourceQuery query, boolean known) { return isOpen(reading, open) || ((known || reading.source().edition().equals(ANY_EDITION)) && mayReadWhatIsLeft(reading, query))
                 || mayReadTheSame(reading, query);
     }
 

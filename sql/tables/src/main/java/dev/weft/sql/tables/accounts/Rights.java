@@ -31,9 +31,8 @@ import java.util.stream.Stream;
  * @param grants by user or role
  * @param contentSince in formats before 4, the revision from which it had held what it held. Only their migration reads it
  * @param identity of a table or a view
- * @param inherited whether a handover would have opened something, which therefore stays closed. For a view that is its rows, to all but
- *     its owner, until she grants on it or replaces it; with {@code SECURITY INVOKER}, only through other views and models. For a model it is what it knows of past sources, to its owner, until she is granted
- *     {@link Privilege#INSPECT}
+ * @param inherited whether a handover would have opened a view's rows, which therefore stay closed to all but its owner, until she grants on it or
+ *     replaces it; with {@code SECURITY INVOKER}, only through other views and models. A model's is read only by the migration to format 6
  * @param opened for each grantee of {@link Privilege#INSPECT}, the marks of the sources that the grant covers
  */
 public record Rights(
@@ -198,10 +197,10 @@ public record Rights(
 
     /** Does as {@link #claim} does, except that a replaced object counts as a new one, which only its grants pass on to. */
     public static void claimAfresh(
-            Transaction.Builder change, String object, String maker, Snapshot seen, boolean inherited) {
+            Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         Rights old = of(change.snapshot(), object);
-        put(change, object, fresh(maker, seen).withGrants(old.grants).withOpened(old.opened).withInherited(inherited));
+        put(change, object, fresh(maker, seen).withGrants(old.grants).withOpened(old.opened));
     }
 
     /**
