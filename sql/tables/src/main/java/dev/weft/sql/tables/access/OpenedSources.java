@@ -29,14 +29,10 @@ final class OpenedSources {
 
     /** The marks to store with a grant. It is refused unless the giver could grant all that has fed the model, and all that it would read now. */
     static Set<String> marksFor(Permissions giver, Model model) {
-        Snapshot snapshot = giver.snapshot();
-        var lineages = new Lineages(snapshot);
-        Set<Reading> readings =
-                new LinkedHashSet<>(Provenance.of(snapshot, model).readings());
-        giver.tryToRun(model.definition().trainingSource())
-                .ifPresent(now -> readings.addAll(Readings.of(now, snapshot)));
-        Set<String> marks = new TreeSet<>();
-        for (Reading reading : readings) {
+        var lineages = new Lineages(giver.snapshot());
+
+    Set<String> marks = new TreeSet<>();
+        for (Reading reading : pastAndPresent(giver, model)) {
             List<Heir> heirs = lineages.heirsOf(reading.source());
             Permissions.require(
                     giver.isAdministrator() || couldGrant(giver, reading, heirs),
@@ -48,6 +44,18 @@ final class OpenedSources {
             }
         }
         return marks;
+    }
+
+    /** Whether a user passes the test of {@link #marksFor}, as she must to show others a model's sources in any way. */
+    static boolean couldOpen(Permissions giver, Model model) {
+        var lineages = new Lineages(giver.snapshot());
+        return pastAndPresent(giver, model).stream().allMatch(reading -> couldGrant(giver, reading, lineages.heirsOf(reading.source())));
+    }
+
+    private static Set<Reading> pastAndPresent(Permissions giver, Model model) {
+        Set<Reading> readings = new LinkedHashSet<>(Provenance.of(giver.snapshot(), model).readings());
+        giver.tryToRun(model.definition().trainingSource()).ifPresent(now -> readings.addAll(Readings.of(now, giver.snapshot())));
+        return readings;
     }
 
     /** Whether the grants to a user's names cover all that has fed a model. */

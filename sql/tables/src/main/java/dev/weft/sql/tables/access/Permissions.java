@@ -166,6 +166,11 @@ public final class Permissions {
         return manages(object) && !awaitsItsOwnersWord(object);
     }
 
+    /** Whether the user may let others learn what a model knows of its sources. That takes the right to grant each of them. */
+    boolean mayShareSourceOf(Model model) {
+        return administrator || (!TRYING_A_SOURCE.isBound() && OpenedSources.couldOpen(this, model));
+    }
+
     /** Whether it is a view that lends its owner's rights to a text which its former owner could not have shared. */
     boolean awaitsItsOwnersWord(Securable object) {
         return !always(at -> !at.awaitsItsOwnersWord(object));

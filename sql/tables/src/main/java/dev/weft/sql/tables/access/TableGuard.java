@@ -57,6 +57,9 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     /** The column of a model's tables of vectors that has the source's own keys. */
     public static final String KEY_COLUMN = "key_id";
 
+    /** The column of a model's versions that is masked for those who may not see its source. */
+    private static final String SOURCES_COLUMN = "source_snapshots";
+
     /** The tables of a model that take the right to its source, or {@link Privilege#INSPECT}. */
     static final Set<String> ABOUT_THE_INPUTS = Set.of("inputs", "input_columns", DRIFT);
     /** The schemas that anyone may read, because their tables show each user only their own rows. */
@@ -95,7 +98,7 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
                             + " without the right to read its source, or a grant of INSPECT that covers it");
         }
         if (Permissions.isTryingToShare()) {
-            require(permissions.mayShare(object), "share " + object);
+            requireShareable(permissions, table, columns.contains(SOURCES_COLUMN) || showsSource(table, columns));
         }
     }
 
@@ -107,14 +110,28 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     public void checkCanCreateViewWithSelectFromColumns(
             ConnectorSecurityContext context, SchemaTableName table, Optional<String> branch, Set<String> columns) {
         checkCanSelectFromColumns(context, table, branch, columns);
-        if (!needsNoRight(context, table)) {
-            Permissions lender = permissions(context);
-            Securable object = objectOf(lender, table);
+        if (!needsNoRight(context, table) && lendsToSender(context)) {
+            requireShareable(permissions(context), table, showsSource(table, columns));
+        }
+    }
+
+    /** Whether this is inside a view whose owner has rights that the statement's sender lacks. */
+    private boolean lendsToSender(ConnectorSecurityContext context) {
+        return !access.permissions(StatementScope.of(context.getTransactionHandle())).ownsAs(context.getIdentity().getUser());
+    }
+
+    /** Whether those columns would have values of the source, if the table were a model's. */
+    private static boolean showsSource(SchemaTableName table, Set<String> columns) {
+        return table.getTableName().equals(BATCHES) || ABOUT_THE_INPUTS.contains(table.getTableName()) || columns.contains(KEY_COLUMN);
+    }
+
+    private static void requireShareable(Permissions lender, SchemaTableName table, boolean showsSource) {
+        Securable object = objectOf(lender, table);
+        require(lender.mayShare(object), "share " + object);
+        if (showsSource && object instanceof Securable.Model(String name)) {
             require(
-                    lender.mayShare(object)
-                            || access.permissions(StatementScope.of(context.getTransactionHandle()))
-                                    .ownsAs(lender.user()),
-                    "share " + object);
+                    lender.mayShareSourceOf(Models.get(lender.snapshot(), name)),
+                    "share what %s knows of its sources without the right to grant them all".formatted(object));
         }
     }
 
@@ -139,12 +156,11 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     public Map<ColumnSchema, ViewExpression> getColumnMasks(
             ConnectorSecurityContext context, SchemaTableName table, List<ColumnSchema> columns) {
         if (!table.getTableName().equals("versions")
-                || needsNoRight(context, table)
-                || seesSource(permissions(context), table)) {
+                || needsNoRight(context, table) || showsSourceToSender(context, table)) {
             return Map.of();
         }
         return columns.stream()
-                .filter(column -> column.getName().equals("source_snapshots"))
+                .filter(column -> column.getName().equals(SOURCES_COLUMN))
                 .collect(Collectors.toMap(
                         column -> column,
                         _ -> ViewExpression.builder()
@@ -405,6 +421,13 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
                 !Rights.of(scope.snapshot(), Tables.key(view)).inherited(),
                 "lend the rights of %s to the view %s, which has SECURITY INVOKER, before its new owner has granted on it"
                         .formatted(lender.user(), view));
+    }
+
+    private boolean showsSourceToSender(ConnectorSecurityContext context, SchemaTableName table) {
+        Permissions permissions = permissions(context);
+        return Models.find(permissions.snapshot(), table.getSchemaName())
+                .map(model -> permissions.seesSourceOf(model) && (!lendsToSender(context) || permissions.mayShareSourceOf(model)))
+                .orElse(true);
     }
 
     private static boolean seesSource(Permissions permissions, SchemaTableName table) {

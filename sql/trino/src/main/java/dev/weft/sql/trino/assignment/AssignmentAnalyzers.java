@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.assignment;
 
+import dev.weft.sql.trino.view.ViewConstants;
 import dev.weft.sql.trino.internal.SessionRoles;
 import static io.trino.spi.StandardErrorCode.INVALID_VIEW;
 import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
@@ -80,17 +81,21 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
 
     @Override
     protected Analysis intercept(Session session, Statement statement, Function<Statement, Analysis> analyzer) {
-        if (statement instanceof CreateView) {
-            try {
-                return LastingTypes.wantedIn(() -> analyze(session, statement, analyzer));
-            } catch (TrinoException e) {
-                // A view beneath this one may have narrower types, which hold for now.
-                if (!STALE_VIEWS.contains(e.getErrorCode())) {
-                    throw e;
-                }
+        return statement instanceof CreateView view
+                ? ViewConstants.creating(view, () -> analyzeView(session, view, analyzer))
+                : analyze(session, statement, analyzer);
+    }
+
+    private Analysis analyzeView(Session session, CreateView view, Function<Statement, Analysis> analyzer) {
+        try {
+            return LastingTypes.wantedIn(() -> analyze(session, view, analyzer));
+        } catch (TrinoException e) {
+            // A view beneath this one may have narrower types, which hold for now.
+            if (!STALE_VIEWS.contains(e.getErrorCode())) {
+                throw e;
             }
         }
-        return analyze(session, statement, analyzer);
+        return analyze(session, view, analyzer);
     }
 
     private Analysis analyze(Session session, Statement statement, Function<Statement, Analysis> analyzer) {

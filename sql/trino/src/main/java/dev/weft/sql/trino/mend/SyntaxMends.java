@@ -1,5 +1,8 @@
 package dev.weft.sql.trino.mend;
 
+import io.trino.spi.type.Type;
+import io.trino.Session;
+import dev.weft.sql.trino.view.ViewConstants;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 
 import dev.weft.sql.spi.Fault;
@@ -251,17 +254,12 @@ public final class SyntaxMends {
     }
 
     @Fault(
-            is = "A lambda in a table function's argument, a property or a table's version gets an internal error",
-            cure = "It is refused, as a subquery is",
+            is = "A lambda in a table function's argument, a property or a table's version gets an internal error. In a view, `current_user` is there the owner", cure = "Both are refused",
             test = "unusual")
     @Mend("sql/analyzer/ConstantEvaluator.evaluateConstant")
     public static Object refuseLambdaInConstant(
             MethodHandle original,
-            Expression constant,
-            Object type,
-            Object parameters,
-            Object planner,
-            Object session,
+            Expression constant, Type type, Object parameters, Object planner, Session session,
             Object access)
             throws Throwable {
         if (AstUtils.preOrder(constant).anyMatch(LambdaExpression.class::isInstance)) {
@@ -270,6 +268,7 @@ public final class SyntaxMends {
                     constant,
                     "Constant expression cannot contain a lambda; write its value");
         }
-        return original.invoke(constant, type, parameters, planner, session, access);
+        ViewConstants.check(constant, type, session);
+ return original.invoke(constant, type, parameters, planner, session, access);
     }
 }
