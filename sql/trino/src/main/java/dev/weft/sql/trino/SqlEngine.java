@@ -182,7 +182,7 @@ public final class SqlEngine implements AutoCloseable {
             Catalogs.createOnWorker(engine.part(ConnectorServicesProvider.class));
         }
         // Trino turns every statement away until this is set. Any earlier, it would say that tables do not exist.
-        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new SystemGuard(access)));
+        engine.part(AccessControlManager.class).setSystemAccessControls(List.of(new SystemGuard(access, scopes)));
         // The pause meter measures the JVM's pauses, and gains nothing else. It wakes a hundred times a second, for a
         // figure that nothing here reads, so let it run only once something does. See journal/sql-engine.md.
         engine.part(PauseMeter.class).stop();

@@ -1,5 +1,6 @@
 package dev.weft.sql.io.backup;
 
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Migration;
@@ -123,8 +124,10 @@ record Restores(
                     // A version is committed only with a majority of all members, however it was made.
                     cluster.membership().probeMajority(cluster.catalog().snapshot());
                 }
-                List<Put> records =
-                        adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies()));
+                long revision = cluster.catalog().snapshot().revision();
+                List<Put> records = adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())).stream()
+                        .map(record -> Rights.arrivingAt(revision, record))
+                        .toList();
                 RestoreRules.installInTurn(
                         cluster.catalog(),
                         open.lease(),

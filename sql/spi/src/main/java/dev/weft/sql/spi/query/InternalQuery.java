@@ -57,6 +57,16 @@ public record InternalQuery(
         return settings.user();
     }
 
+    /** Whether it runs a text that a model's owner has written, and its errors are for that user. */
+    public boolean isOfAModel() {
+        return properties.containsKey(REPEATABLE);
+    }
+
+    /** Whether a reader needs a right to something frozen all the same. */
+    public boolean rechecks(String reader, String key) {
+        return rechecked.contains(key) && user().equalsIgnoreCase(reader);
+    }
+
     public InternalQuery reading(FrozenTables frozen) {
         return new InternalQuery(sql, settings, frozen, rechecked, snapshot, properties, share, staging);
     }

@@ -213,10 +213,9 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                                                 .changes()
                                                 .getFirst())
                                 .withOutcome("finished", handover.summary()));
+                complete(handover::passOnNextDropped);
             }
-        } finally {
-            access.audit().flush();
-        }
+        } catch (CatalogUnavailable e) { throw WeftError.OUTCOME_UNKNOWN.withoutRestart(e.getMessage() + "; SHOW GRANTS tells what has been handed over", e); } finally { access.audit().flush(); }
         Snapshot after = catalog.latest();
         return handovers.stream()
                 .map(handover -> Arrays.<Object>asList(
@@ -237,7 +236,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                     .isEmpty();
             if (isNew) {
                 requireNoViewRunsAs(change.snapshot(), account.name());
-                if (!forgetting(change.snapshot(), account.name()).writesNothing()) {
+                if (!partOf(rest -> forgetSome(rest, account.name()), change.snapshot()).writesNothing()) {
                     throw Accounts.stillBeingDropped(account.name());
                 }
             }
@@ -267,19 +266,29 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
 
     /** Takes back the grants and the dropped tables of a dropped user or role, in as many transactions as that takes. */
     private void forget(String name) {
-        while (!forgetting(catalog.latest(), name).writesNothing()) {
-            catalog.update(snapshot -> forgetting(snapshot, name));
+        complete(change -> forgetSome(change, name));
+    }
+
+    /** Applies a rule, which makes a part of a change at a time, until it writes nothing. */
+    private void complete(Consumer<Transaction.Builder> rule) {
+        while (!partOf(rule, catalog.latest()).writesNothing()) {
+            catalog.update(snapshot -> partOf(rule, snapshot));
         }
     }
 
-    private static Transaction forgetting(Snapshot snapshot, String name) {
+    private static Transaction partOf(Consumer<Transaction.Builder> rule, Snapshot snapshot) {
         Transaction.Builder change = Transaction.on(snapshot);
-        Accounts.forgetSome(change, name);
-        if (change.build().writesNothing() && Accounts.isFormerUser(snapshot, name)) {
-            DroppedTable.disownSome(
-                    change.requireUnchanged(Accounts.PREFIX + name), DroppedTable.allIn(snapshot), name);
-        }
+        rule.accept(change);
         return change.build();
+    }
+
+    private static void forgetSome(Transaction.Builder change, String name) {
+        Snapshot snapshot = change.snapshot();
+        Accounts.forgetSome(change, name);
+
+    if (change.build().writesNothing() && Accounts.isFormerUser(snapshot, name)) {
+            DroppedTable.disownSome(
+                    change.requireUnchanged(Accounts.PREFIX + name), DroppedTable.allIn(snapshot), name); }
     }
 
     private static void setPassword(Permissions permissions, Transaction.Builder change, AlterUser alter) {

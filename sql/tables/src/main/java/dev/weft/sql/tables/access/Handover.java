@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.access;
 
+import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.access.syntax.Securable;
@@ -68,6 +69,13 @@ record Handover(
             Provenance.put(change, model, access.provenanceFor(receiver, now, model));
         }
         CatalogQuota.checked(change);
+    }
+
+    /** A schema's dropped tables follow it, in transactions of their own. Until then they go by the schema itself. */
+    void passOnNextDropped(Transaction.Builder change) {
+        if (object instanceof Securable.Schema(String name)) {
+            DroppedTable.handOverNext(change, name, Rights.of(seen, object.key()), receiver);
+        }
     }
 
     /** Makes a view or a model run with another's rights. The versions of a model keep the definitions that made them. */

@@ -354,7 +354,8 @@ public final class Permissions {
 
     /**
      * The model that a job trained, if it still exists. A job outlives its model, whose name someone else may then
-     * take; a job's id is the revision that recorded it, which tells the two apart.
+     * take; a job's id is the revision that recorded it, which tells the two apart. The model's id would not: it outlasts a restore, which takes
+     * back what the model has read since.
      */
     private Optional<Model> modelOf(Job job) {
         return Models.find(snapshot, job.terms().model())

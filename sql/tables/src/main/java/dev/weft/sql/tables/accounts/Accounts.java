@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.accounts;
 
+import io.trino.spi.security.AccessDeniedException;
 import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
 import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 import static io.trino.spi.StandardErrorCode.NOT_FOUND;
@@ -132,6 +133,15 @@ public final class Accounts {
     /** Whether an owner is among some names, as {@link #namesOf} gives them. */
     public static boolean isAmong(String owner, Set<String> names) {
         return names.contains(userOf(owner)) && !userOf(owner).equals(PUBLIC);
+    }
+
+    /** Refuses if a login now stands for a later account than it did for a statement, whose work would be that one's. */
+    public static void requireNoNamesake(Transaction.Builder change, String login, Snapshot seen) {
+        String name = userOf(login);
+        change.requireUnchanged(PREFIX + name);
+        if (find(change.snapshot(), name).filter(account -> !account.isMeantBy(idOf(seen, name))).isPresent()) {
+            throw new AccessDeniedException("The account '%s' was dropped meanwhile; nothing was changed".formatted(name));
+        }
     }
 
     static void noteHandover(Transaction.Builder change, String formerOwner) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.tables.accounts;
 
+import dev.weft.training.model.Models;
 import com.google.common.collect.Sets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
@@ -279,6 +280,28 @@ public record Rights(
                 .asRecord(record.key());
     }
 
+    /**
+     * Dates a restored model from the revision at which it came to this cluster, once its record has the current format. The cluster's earlier jobs
+     * are not its own, even if they were of the same model: that may have read other sources since the backup. Other records stay as they are.
+     */
+    public static Transaction.Put arrivingAt(long revision, Transaction.Put record) {
+        return record.key().startsWith(key(Models.PREFIX))
+                ? Json.read(record.json(), Rights.class).namedSince(revision).asRecord(record.key())
+                : record;
+    }
+
+    /** A step of the migration to format 6, which does the same for the next model that an earlier release restored. */
+    public static void dateNextRestored(Transaction.Builder change) {
+        under(change.snapshot(), Models.PREFIX).entrySet().stream()
+                .filter(model -> model.getValue().since < 0)
+                .findFirst()
+                .ifPresent(model -> change.put(key(model.getKey()), model.getValue().namedSince(change.snapshot().revision())));
+    }
+
+    private Rights namedSince(long revision) {
+        return new Rights(FORMAT, owner, revision, grants, contentSince, identity, inherited, opened);
+    }
+
     public static Transaction.Builder end(Transaction.Builder change, String object) {
         return change.delete(key(object));
     }
@@ -321,11 +344,12 @@ public record Rights(
     }
 
     /**
-     * Refuses if another user has created the object meanwhile. A statement's right to replace was judged on the
+     * Refuses if another user has created the object meanwhile, or has got the maker's name. A statement's right to replace was judged on the
      * snapshot that it saw, perhaps hours ago.
      */
     private static void checkNotTakenMeanwhile(Transaction.Builder change, String object, String maker, Snapshot seen) {
-        Optional<String> owner = of(change.snapshot(), object).owner;
+        Accounts.requireNoNamesake(change, maker, seen);
+ Optional<String> owner = of(change.snapshot(), object).owner;
         if (owner.isPresent() && !owner.get().equals(maker) && !owner.equals(of(seen, object).owner)) {
             throw new TrinoException(
                     StandardErrorCode.TRANSACTION_CONFLICT,

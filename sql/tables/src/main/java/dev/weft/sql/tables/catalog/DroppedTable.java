@@ -105,14 +105,40 @@ public record DroppedTable(
                 .filter(owner -> !Accounts.isFormerUser(snapshot, Accounts.userOf(owner)));
     }
 
-    /** Those who owned it or its schema when it was dropped, whatever has become of that schema. */
+    /** Its owner, and the present or else the last owner of the schema in which it was dropped. */
     public Stream<String> managers(Snapshot snapshot) {
-        Rights schema = Rights.of(snapshot, Tables.schemaKey(name.getSchemaName()));
-        Optional<String> ofSchema = schemaOwner
-                .or(() -> schema.owner().filter(_ -> schema.since() < revision))
-                // A whole restore replaces the users, and leaves earlier drops without rights.
+        Optional<String> ofSchema = (isSchemaStillThere(snapshot)
+                        ? Rights.of(snapshot, Tables.schemaKey(name.getSchemaName())).owner()
+                        : schemaOwner)
+
+    // A whole restore replaces the users, and leaves earlier drops without rights.
                 .filter(_ -> snapshot.get(Rights.key(key)).isPresent());
         return Stream.concat(owner(snapshot).stream(), ofSchema.stream());
+    }
+
+    private boolean isSchemaStillThere(Snapshot snapshot) {
+        return Tables.schemaExists(snapshot, name.getSchemaName())
+                && Rights.of(snapshot, Tables.schemaKey(name.getSchemaName())).since() < revision;
+    }
+
+    /**
+     * Takes the next of a schema's dropped tables from its former owner, after a handover. It writes nothing once all are done. Those of a schema that
+     * has left its name pass to nobody if it may have been renamed to this one.
+     *
+     * @param before the schema's rights before the handover
+     */
+    public static void handOverNext(Transaction.Builder change, String schema, Rights before, String receiver) {
+        Snapshot snapshot = change.snapshot();
+        for (DroppedTable dropped : allIn(snapshot)) {
+            if (dropped.schemaOwner.filter(before::isOwnedBy).isEmpty() || before.isOwnedBy(receiver)) {
+                continue;
+            }
+            boolean stillThere = dropped.isSchemaStillThere(snapshot);
+            if (stillThere ? dropped.name.getSchemaName().equals(schema) : before.since() >= dropped.revision) {
+                dropped.setSchemaOwner(change, stillThere ? receiver : "");
+                return;
+            }
+        }
     }
 
     /**
@@ -132,15 +158,15 @@ public record DroppedTable(
             tables.stream()
                     .filter(dropped -> dropped.schemaOwner.map(Accounts::userOf).equals(Optional.of(user)))
                     .findFirst()
-                    .ifPresent(dropped -> dropped.forgetSchemaOwner(change));
+                    .ifPresent(dropped -> dropped.setSchemaOwner(change, ""));
         }
     }
 
     /** Moves all that was dropped together with it. */
-    private void forgetSchemaOwner(Transaction.Builder change) {
+    private void setSchemaOwner(Transaction.Builder change, String login) {
         MatchResult parts = KEY.matcher(key).results().findFirst().orElseThrow();
         String from = key.substring(0, parts.start(4));
-        String to = key.substring(0, parts.start(3)) + "/";
+        String to = key.substring(0, parts.start(3)) + Tables.escape(login) + "/";
         Rights.moveUnder(change.requireUnchangedUnder(from).moveUnder(from, to), from, to);
     }
 

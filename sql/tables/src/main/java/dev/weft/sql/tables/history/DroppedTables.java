@@ -72,7 +72,7 @@ public record DroppedTables(Catalog catalog, Store store, Access access, Duratio
         return Optional.of(new UndropTable(this, name, newName));
     }
 
-    /** The tables that a user managed when they were dropped, oldest first. */
+    /** The dropped tables that a user manages, oldest first. */
     List<DroppedTable> restorableBy(Permissions permissions) {
         Snapshot snapshot = permissions.snapshot();
         return DroppedTable.tablesIn(snapshot).stream()

@@ -18,15 +18,15 @@ import java.util.Map;
  * The rules of access within an attached catalog. Grants cover the whole catalog. Whatever is not named here is for
  * administrators, so a kind of statement that a later Trino adds is closed to other users by default.
  */
-record AttachedGuard(String catalog, boolean readOnly, Access access) implements InvocationHandler {
+record AttachedGuard(AttachedDoor door, boolean readOnly) implements InvocationHandler {
     private static final Map<String, Privilege> GRANTABLE = Map.of(
             "checkCanSelectFromColumns", Privilege.SELECT,
             "checkCanCreateViewWithSelectFromColumns", Privilege.SELECT,
             "checkCanCreateTable", Privilege.CREATE,
             "checkCanInsertIntoTable", Privilege.INSERT);
 
-    static ConnectorAccessControl of(String catalog, boolean readOnly, Access access) {
-        return Reflection.newProxy(ConnectorAccessControl.class, new AttachedGuard(catalog, readOnly, access));
+    static ConnectorAccessControl of(AttachedDoor door, boolean readOnly) {
+        return Reflection.newProxy(ConnectorAccessControl.class, new AttachedGuard(door, readOnly));
     }
 
     @Override
@@ -45,13 +45,15 @@ record AttachedGuard(String catalog, boolean readOnly, Access access) implements
         if (check.startsWith("checkCanShow")) {
             return null;
         }
-        String login = ((ConnectorSecurityContext) arguments[0]).getIdentity().getUser();
-        Permissions user = access.permissions(login);
+        var context = (ConnectorSecurityContext) arguments[0];
+ String catalog = door.catalog();
+ String login = context.getIdentity().getUser();
+ Permissions user = door.access().permissions(login);
         if (method.getReturnType() == boolean.class) {
             return user.isAdministrator();
         }
         Privilege needed = GRANTABLE.get(check);
-        if (needed == Privilege.SELECT && new AttachedViews(catalog).runAs(login)) {
+        if (needed == Privilege.SELECT && door.readsWithoutRight(login, context.getQueryId().id())) {
             return null;
         }
         Permissions.require(

@@ -189,7 +189,7 @@ public final class LakeConnectors implements Plugin {
                         connector,
                         new Guarded(
                                 connector,
-                                AttachedGuard.of(catalog, readOnly, access),
+                                AttachedGuard.of(new AttachedDoor(catalog, access, scopes), readOnly),
                                 new AttachedViews(catalog),
                                 access,
                                 scopes));

@@ -1,5 +1,7 @@
 package dev.weft.sql.trino.guard;
 
+import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.attach.AttachedDoor;
 import com.google.common.collect.Sets;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
@@ -29,8 +31,10 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     private static final Set<String> OPEN_RUNTIME_TABLES = Set.of("nodes", "queries");
 
     private final Access access;
+ private final OpenScopes scopes;
 
-    public SystemGuard(Access access) {
+ public SystemGuard(Access access, OpenScopes scopes) {
+ this.scopes = scopes;
         this.access = access;
     }
 
@@ -56,13 +60,9 @@ public final class SystemGuard extends DefaultSystemAccessControl {
 
     @Override
     public boolean canAccessCatalog(SystemSecurityContext context, String catalog) {
-        if (OPEN_CATALOGS.contains(catalog)
-                || new AttachedViews(catalog).runAs(context.getIdentity().getUser())) {
-            return true;
-        }
-        // To answer no for want of a majority would leave the catalog out of listings without a word.
-        SignIn.requireConfirmed(context.getIdentity().getExtraCredentials());
-        return access.permissions(context.getIdentity().getUser()).sees(new Securable.Attached(catalog));
+        Identity user = context.getIdentity();
+        return OPEN_CATALOGS.contains(catalog)
+                || new AttachedDoor(catalog, access, scopes).admits(user.getUser(), context.getQueryId().id(), user.getExtraCredentials());
     }
 
     @Override

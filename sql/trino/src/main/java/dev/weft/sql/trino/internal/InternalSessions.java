@@ -35,7 +35,8 @@ public record InternalSessions(
     public Session createSession(QueryId id, Span span, SessionContext context) {
         Session bare = ordinary.createSession(id, span, context);
         Optional<InternalQuery> internal = scopes.internalQuery(context.getTraceToken(), bare.getUser());
-        context.getTransactionId().ifPresent(transaction -> transactions.requireOwn(transaction, bare.getUser()));
+        internal.flatMap(_ -> context.getTraceToken()).ifPresent(token -> scopes.noteRun(token, id.id()));
+ context.getTransactionId().ifPresent(transaction -> transactions.requireOwn(transaction, bare.getUser()));
         Session session = Session.builder(bare)
                 .setIdentity(SessionRoles.with(bare.getIdentity(), Set.copyOf(rolesOf(bare.getUser(), internal))))
                 .build();

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.guard;
 
+import dev.weft.sql.tables.connector.scope.OpenScopes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,7 +87,7 @@ final class CatalogOutageTest {
                         guard.checkCanInsertIntoTable(context, new SchemaTableName("main", "t"), Optional.empty()))
                 .hasMessageContainingAll("The password cannot be checked", "can be retried");
 
-        var others = new SystemGuard(new Access(cutOff, true));
+        var others = new SystemGuard(new Access(cutOff, true), new OpenScopes(null, null));
         Identity.Builder admin = Identity.forUser("admin");
         others.checkCanKillQueryOwnedBy(admin.build(), Identity.ofUser("ann"));
         assertThatThrownBy(() -> others.checkCanKillQueryOwnedBy(
@@ -108,7 +109,7 @@ final class CatalogOutageTest {
 
     @Test
     void anUncheckedPasswordIsToldToRetryRatherThanShownFewerCatalogs() {
-        var guard = new SystemGuard(new Access(failingAt("snapshot"), true));
+        var guard = new SystemGuard(new Access(failingAt("snapshot"), true), new OpenScopes(null, null));
         Identity admin = Identity.forUser("admin")
                 .withExtraCredentials(SignIn.PROVISIONAL.credentials())
                 .build();

@@ -74,7 +74,7 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
             ConnectorSession session, String schema, Map<String, Object> properties, TrinoPrincipal owner) {
         nameResolver.checkWritable(schema);
         if (owner.equals(new TrinoPrincipal(PrincipalType.USER, session.getUser()))) {
-            committer.apply(change -> TableRules.createSchema(change, schema, owner.getName()));
+            createSchema(schema, owner.getName());
             return;
         }
         String role = Accounts.userOf(owner.getName());
@@ -82,8 +82,14 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
                 Accounts.find(scope.snapshot(), role, Account.Kind.ROLE).isPresent()
                         && permissions(session).mayGiveTo(role),
                 "create a schema in another's name; AUTHORIZATION may name only a role of yours");
-        committer.apply(change -> TableRules.createSchema(
-                change, schema, Accounts.get(change, role).name()));
+        createSchema(schema, role);
+    }
+
+    private void createSchema(String schema, String owner) {
+        committer.apply(change -> {
+            Accounts.requireNoNamesake(change, owner, scope.snapshot());
+            TableRules.createSchema(change, schema, owner);
+        });
     }
 
     @Override
@@ -112,7 +118,8 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
             throw new TrinoException(NOT_SUPPORTED, "A view cannot call " + Command.ROUTINE);
         }
         committer.apply(change -> {
-            String owner = Rights.nextOwner(change.snapshot(), Tables.key(name), session.getUser());
+            Accounts.requireNoNamesake(change, session.getUser(), scope.snapshot());
+ String owner = Rights.nextOwner(change.snapshot(), Tables.key(name), session.getUser());
             TableRules.createView(
                     change,
                     name,

@@ -138,7 +138,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     public synchronized boolean isFrozenFor(String reader, String key) {
         return internal.filter(query -> query.frozen().records().containsKey(key))
                 .filter(query ->
-                        !(query.rechecked().contains(key) && query.user().equalsIgnoreCase(reader)))
+                        !query.rechecks(reader, key))
                 .isPresent();
     }
 
@@ -189,7 +189,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
 
     @Override
     public synchronized boolean isQueryOfAModel() {
-        return internal.filter(query -> query.properties().containsKey(InternalQuery.REPEATABLE))
+        return internal.filter(InternalQuery::isOfAModel)
                 .isPresent();
     }
 

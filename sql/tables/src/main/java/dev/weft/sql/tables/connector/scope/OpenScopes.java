@@ -21,7 +21,8 @@ public final class OpenScopes {
     private final Map<String, ConnectorScope> open = new ConcurrentHashMap<>();
     private final Map<String, InternalQuery> internalQueries = new ConcurrentHashMap<>();
     private final Map<String, AttachedPins> pins = new ConcurrentHashMap<>();
-    private final Outages outages = new Outages(Clock.SYSTEM);
+    private final Map<String, String> tokensByQueryId = new ConcurrentHashMap<>();
+ private final Outages outages = new Outages(Clock.SYSTEM);
     private final WriteOutcomes outcomes;
 
     public OpenScopes(Store store, WriteOutcomes outcomes) {
@@ -43,6 +44,7 @@ public final class OpenScopes {
         } finally {
             internalQueries.remove(token);
             pins.remove(token);
+ tokensByQueryId.values().removeIf(token::equals);
         }
     }
 
@@ -53,6 +55,18 @@ public final class OpenScopes {
 
     public Optional<InternalQuery> internalQuery(Optional<String> token, String user) {
         return token.map(internalQueries::get).filter(query -> query.user().equals(user));
+    }
+
+    /** Notes which of the engine's queries runs an internal one, for the checks of rights, which are not shown its token. */
+    public void noteRun(String token, String queryId) {
+        internalQueries.computeIfPresent(token, (_, query) -> {
+            tokensByQueryId.put(queryId, token);
+            return query;
+        });
+    }
+
+    public Optional<InternalQuery> internalQueryRunBy(String queryId) {
+        return Optional.ofNullable(tokensByQueryId.get(queryId)).map(internalQueries::get);
     }
 
     public ConnectorScope begin(boolean oneStatement) {
