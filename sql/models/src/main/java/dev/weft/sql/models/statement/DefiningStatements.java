@@ -1,5 +1,6 @@
 package dev.weft.sql.models.statement;
 
+import dev.weft.sql.tables.access.syntax.Securable;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -153,8 +154,8 @@ final class DefiningStatements {
                             .requireAbsent(Tables.schemaKey(model.name()))
                             .build()
                     : Transaction.on(snapshot).build());
-            return Stream.concat(
-                            InputColumnRow.rows(encoding).stream(),
+            recordNewOwner(model, create.ifExists(), context, decidedAt);
+ return Stream.concat( InputColumnRow.rows(encoding).stream(),
                             noteOfReplacing(create.model(), create.ifExists(), decidedAt)
                                     .map(InputColumnRow::replaced)
                                     .stream())
@@ -213,7 +214,8 @@ final class DefiningStatements {
                 original, clone.version(), model, snapshot -> access.provenanceFor(definition.source().user(), snapshot, original), change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
                         ? owned(change, model, before).requireAbsent(Tables.schemaKey(model.name()))
                         : Transaction.on(change.snapshot()));
-        return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
+        recordNewOwner(model, clone.ifExists(), context, decidedAt);
+ return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
                 .map(List::<Object>of)
                 .toList();
     }
@@ -284,6 +286,12 @@ final class DefiningStatements {
         Rights.claimAfresh(
                 change, Models.key(model.name()), model.definition().source().user(), seen);
         return change;
+    }
+
+    private void recordNewOwner(Model model, IfExists ifExists, Context context, Snapshot before) {
+        if (ifExists == IfExists.REPLACE) {
+            access.recordReplacement(context.session(), new Securable.Model(model.name()), before, model.definition().source().user());
+        }
     }
 
     private static Optional<String> noteOfReplacing(String name, IfExists ifExists, Snapshot before) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.spi.query;
 
+import java.util.Optional;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.RemoteFailure;
 import io.trino.spi.TrinoException;
@@ -62,6 +63,9 @@ public interface InternalQueries {
      * so a long one ends sooner for that.
      */
     void awaitStartingNodes() throws InterruptedException;
+
+    /** The address of the client whose statement has that id. */
+    Optional<String> senderOf(String queryId);
 
     /** Parses a type's name, as {@link Type#getDisplayName} or a user writes it. */
     Type type(String name);

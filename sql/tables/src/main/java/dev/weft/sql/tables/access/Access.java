@@ -1,5 +1,11 @@
 package dev.weft.sql.tables.access;
 
+import dev.weft.sql.tables.access.syntax.AccessStatement.SetOwner;
+import java.util.Optional;
+import dev.weft.sql.tables.audit.AuditStream;
+import dev.weft.sql.tables.audit.AuditEvent;
+import dev.weft.sql.tables.access.syntax.Securable;
+import io.trino.spi.connector.ConnectorSession;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
@@ -75,6 +81,26 @@ public final class Access {
     /** What has fed a model, as it is recorded when the model, or a copy of it, passes to an owner. Whoever sends it there may have read more. */
     public Provenance provenanceFor(String owner, Snapshot snapshot, Model model) {
         return new SourceRights(permissions(owner, snapshot)).takenOver(model);
+    }
+
+    /** Records that a statement has made an object another's by replacing it, if it has. It returns once that is on the disk. */
+    public void recordReplacement(ConnectorSession session, Securable object, Snapshot before, String owner) {
+        Rights old = Rights.of(before, object.key());
+        if (object.existsIn(before) && !old.isOwnedBy(owner)) {
+            recordHandover(session, object, owner, "From %s, by replacing it".formatted(old.owner().orElse("nobody")));
+            audit.flush();
+        }
+    }
+
+    void recordHandover(ConnectorSession session, Securable object, String receiver, String detail) {
+        recordGrant(session, new SetOwner(object, receiver).changes().getFirst(), "finished", detail);
+    }
+
+    void recordGrant(ConnectorSession session, String statement, String outcome, String detail) {
+        String address = Optional.ofNullable(queries).flatMap(engine -> engine.senderOf(session.getQueryId())).orElse(null);
+        audit.record(AuditEvent.of(AuditStream.GRANTS, session.getUser(), address)
+                .withStatement(session.getQueryId(), statement)
+                .withOutcome(outcome, detail));
     }
 
     void connect(InternalQueries gatewayQueries) {

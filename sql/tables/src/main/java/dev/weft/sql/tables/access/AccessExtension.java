@@ -117,11 +117,9 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         String object = statement instanceof ChangePrivileges grant ? "On " + grant.object() : null;
         String text = statement.withoutPassword(sql);
         for (String line : text.length() <= AuditEvent.STATEMENT_LENGTH_MAX ? List.of(text) : statement.changes()) {
-            access.audit()
-                    .record(AuditEvent.of(AuditStream.GRANTS, context.scope().user(), null)
-                            .withStatement(context.session().getQueryId(), line)
-                            .withOutcome(outcome, object));
-        }
+            access.recordGrant(context.session(), line, outcome, object);
+
+    }
         access.audit().flush();
     }
 
@@ -204,16 +202,9 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         try {
             for (Handover handover : handovers) {
                 update(context.scope(), handover::make);
-                access.audit()
-                        .record(AuditEvent.of(
-                                        AuditStream.GRANTS, context.scope().user(), null)
-                                .withStatement(
-                                        context.session().getQueryId(),
-                                        new SetOwner(handover.object(), receiver)
-                                                .changes()
-                                                .getFirst())
-                                .withOutcome("finished", handover.summary()));
-                complete(handover::passOnNextDropped);
+                access.recordHandover(context.session(), handover.object(), receiver, handover.summary());
+
+    complete(handover::passOnNextDropped);
             }
         } catch (CatalogUnavailable e) { throw WeftError.OUTCOME_UNKNOWN.withoutRestart(e.getMessage() + "; SHOW GRANTS tells what has been handed over", e); } finally { access.audit().flush(); }
         Snapshot after = catalog.latest();

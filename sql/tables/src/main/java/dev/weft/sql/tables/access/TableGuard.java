@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.access;
 
+import io.trino.spi.security.AccessDeniedException;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import static dev.weft.sql.tables.access.Permissions.require;
 import static dev.weft.sql.tables.accounts.Privilege.CREATE;
 import static dev.weft.sql.tables.accounts.Privilege.DELETE;
@@ -373,14 +375,29 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     @Override
     public void checkCanExecuteProcedure(ConnectorSecurityContext context, SchemaRoutineName procedure) {}
 
+    /** Refuses to describe a table or a view that the user may not see. Trino asks the guard only after it has looked at versions and columns. */
+    public static Optional<AccessDeniedException> objection(Access access, String user, ConnectorScope scope, SchemaTableName table) {
+        // No user sees the errors of the system's other queries.
+        if (!access.enforced() || (scope.isInternal() && !scope.isQueryOfAModel()) || needsNoRight(user, scope, table)) {
+            return Optional.empty();
+        }
+        Permissions permissions = access.permissions(user, scope);
+        return Optional.of(objectOf(permissions, table))
+                .filter(object -> object.existsIn(permissions.snapshot()) && !permissions.sees(object))
+                .map(object -> new AccessDeniedException("Cannot access " + object));
+    }
+
     /**
      * Whether anyone may read the table. That includes a frozen table: the right to it was checked when it was frozen,
      * and it may since have been dropped.
      */
     private static boolean needsNoRight(ConnectorSecurityContext context, SchemaTableName table) {
+        return needsNoRight(context.getIdentity().getUser(), StatementScope.of(context.getTransactionHandle()), table);
+    }
+
+    private static boolean needsNoRight(String user, StatementScope scope, SchemaTableName table) {
         return (OPEN_SCHEMAS.contains(table.getSchemaName()) && !table.equals(AuditTable.NAME))
-                || StatementScope.of(context.getTransactionHandle())
-                        .isFrozenFor(context.getIdentity().getUser(), Tables.key(table));
+                || scope.isFrozenFor(user, Tables.key(table));
     }
 
     /** @param definer the user with whose rights the view runs, unless it runs with its invoker's */

@@ -63,13 +63,10 @@ public final class TableCommitter {
         this.manifestTree = manifestTree;
     }
 
-    /** Applies a rule exactly once, or fails saying whether it may have been applied. */
-    public void apply(Consumer<Transaction.Builder> rule) {
-        apply(Deadline.after(PATIENCE), rule);
+    /** Applies a rule exactly once, or fails saying whether it may have been applied. Returns the snapshot to which it was. */ public Snapshot apply(Consumer<Transaction.Builder> rule) { return apply(Deadline.after(PATIENCE), rule);
     }
 
-    private void apply(Deadline deadline, Consumer<Transaction.Builder> rule) {
-        patiently(
+    private Snapshot apply(Deadline deadline, Consumer<Transaction.Builder> rule) { return patiently(
                 deadline,
                 () -> catalog.update(snapshot -> {
                     Transaction.Builder change = Transaction.on(snapshot);

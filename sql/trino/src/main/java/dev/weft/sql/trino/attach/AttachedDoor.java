@@ -1,5 +1,8 @@
 package dev.weft.sql.trino.attach;
 
+import io.trino.spi.security.AccessDeniedException;
+import dev.weft.sql.spi.query.InternalQuery;
+import io.trino.spi.connector.ConnectorSession;
 import java.util.Map;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.tables.attached.AttachedCatalog;
@@ -16,6 +19,15 @@ public record AttachedDoor(String catalog, Access access, OpenScopes scopes) {
         // To answer no for want of a majority would leave the catalog out of listings without a word.
         SignIn.requireConfirmed(credentials);
         return access.permissions(login).sees(new Securable.Attached(catalog));
+    }
+
+    /** Trino looks a table's version and columns up before it asks for any right. No user sees the errors of the system's own queries, but for a model's. */
+    void checkLookUp(ConnectorSession session) {
+        boolean unseen = session.getTraceToken().flatMap(scopes::pinsOf).isPresent()
+                && scopes.internalQueryRunBy(session.getQueryId()).filter(InternalQuery::isOfAModel).isEmpty();
+        if (access.enforced() && !unseen && !admits(session.getUser(), session.getQueryId(), session.getIdentity().getExtraCredentials())) {
+            AccessDeniedException.denyCatalogAccess(catalog);
+        }
     }
 
     /** That is so for the catalog's own views, and for a query that has frozen its tables: the right was checked then, and that user may be gone. */

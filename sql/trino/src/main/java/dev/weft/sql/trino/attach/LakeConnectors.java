@@ -50,7 +50,9 @@ import java.util.stream.Collectors;
 public final class LakeConnectors implements Plugin {
     static final Set<String> NAMES = Set.of("iceberg", "parquet");
 
-    private static final String PLUGIN = "dev.weft.sql.lake.LakePlugin";
+    private static final Set<String> LOOK_UPS = Set.of("getTableHandle", "getView", "getMaterializedView");
+
+ private static final String PLUGIN = "dev.weft.sql.lake.LakePlugin";
 
     private final Access access;
     private final Credentials credentials;
@@ -222,6 +224,9 @@ public final class LakeConnectors implements Plugin {
                 // journal/attached-catalogs.md.
                 if (method.getReturnType() == WriterScalingOptions.class) {
                     return WriterScalingOptions.DISABLED;
+                }
+                if (LOOK_UPS.contains(method.getName())) {
+                    new AttachedDoor(views.catalog(), access, scopes).checkLookUp((ConnectorSession) arguments[0]);
                 }
                 // The engine asks only whether the user may create a table, even when that replaces another.
                 if (replaces(method, arguments)) {

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.guard;
 
+import dev.weft.sql.tables.catalog.WeftError;
 import static io.trino.spi.StandardErrorCode.ABANDONED_QUERY;
 import static io.trino.spi.StandardErrorCode.ADMINISTRATIVELY_KILLED;
 import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
@@ -90,9 +91,14 @@ public final class RestrictedQueries implements ContainerResponseFilter {
                 : Optional.empty();
     }
 
+    /** Our own errors speak of the cluster, and Trino's internal ones, but for the generic one, of its nodes. */
     private static boolean mayQuoteRows(ErrorCode code) {
-        return code.equals(GENERIC_INTERNAL_ERROR.toErrorCode())
-                || (code.getType() == ErrorType.USER_ERROR && !NEVER_QUOTE_ROWS.contains(code));
+        return switch (code.getType()) {
+            case USER_ERROR -> !NEVER_QUOTE_ROWS.contains(code);
+            case EXTERNAL -> Stream.of(WeftError.values()).map(WeftError::toErrorCode).noneMatch(code::equals);
+            case INTERNAL_ERROR -> code.equals(GENERIC_INTERNAL_ERROR.toErrorCode());
+            case INSUFFICIENT_RESOURCES -> false;
+        };
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.weft.sql.trino.internal;
 
+import io.trino.spi.QueryId;
 import static io.trino.spi.StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
@@ -373,6 +374,11 @@ public final class GatewayQueries implements InternalQueries {
     @Override
     public void awaitStartingNodes() throws InterruptedException {
         trino.getInstance(LiveNodes.class).awaitStartingNodes();
+    }
+
+    @Override
+    public Optional<String> senderOf(String queryId) {
+        return dispatcher.getQueryTracker().tryGetQuery(new QueryId(queryId)).flatMap(query -> query.getSession().getRemoteUserAddress());
     }
 
     @Override

@@ -1,5 +1,15 @@
 package dev.weft.sql.trino.plan;
 
+import io.trino.sql.planner.plan.OffsetNode;
+import io.trino.sql.planner.plan.LimitNode;
+import io.trino.sql.planner.plan.TopNNode;
+import io.trino.sql.planner.plan.SortNode;
+import io.trino.sql.planner.plan.UnionNode;
+import io.trino.sql.planner.plan.JoinNode;
+import io.trino.sql.planner.plan.ValuesNode;
+import io.trino.sql.planner.plan.FilterNode;
+import io.trino.sql.planner.plan.TableScanNode;
+import dev.weft.sql.tables.connector.handle.ScanHandle;
 import com.google.common.collect.Streams;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
@@ -56,6 +66,17 @@ final class Leakproof {
             case Call call ->
                 (FUNCTIONS.contains(call.function().name().functionName()) || DynamicFilters.isDynamicFilter(call))
                         && operandsAreLeakproof(call);
+            default -> false;
+        };
+    }
+
+    /** Whether a step quotes no row in an error, unless one of the expressions does that Trino's extractor finds in it. */
+    static boolean isSafeBesidesExpressions(PlanNode node) {
+        return switch (node) {
+            // The readers of attached files quote the values that they cannot convert.
+            case TableScanNode scan -> scan.getTable().connectorHandle() instanceof ScanHandle;
+            case FilterNode _, ProjectNode _, ValuesNode _, JoinNode _, UnionNode _, BarrierNode _ -> true;
+            case SortNode _, TopNNode _, LimitNode _, OffsetNode _ -> true;
             default -> false;
         };
     }

@@ -144,12 +144,10 @@ public final class ViewBarriers {
         }
     }
 
-    /** Whether one of the view's own expressions could fail on a hidden row, and quote that row in its error. */
+    /** Whether the view could fail on a hidden row, and quote that row in its error. */
     private static boolean canFail(PlanNode view) {
-        return !ExpressionExtractor.extractExpressions(view).stream().allMatch(Leakproof::test)
-                || searchFrom(view)
-                        .whereIsInstanceOfAny(AggregationNode.class, WindowNode.class, TableFunctionNode.class)
-                        .matches();
+        return searchFrom(view).where(node -> !Leakproof.isSafeBesidesExpressions(node)).matches()
+                || !ExpressionExtractor.extractExpressions(view).stream().allMatch(Leakproof::test);
     }
 
     private static PlanNode cross(PlanNode node, Context context) {

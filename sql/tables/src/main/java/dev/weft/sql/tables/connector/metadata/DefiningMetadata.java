@@ -1,5 +1,7 @@
 package dev.weft.sql.tables.connector.metadata;
 
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.cluster.catalog.Snapshot;
 import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
@@ -48,9 +50,9 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The statements that create, alter and drop schemas, tables and views, and write no rows. Each ends in one commit. */
-abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
+abstract class DefiningMetadata extends SightedMetadata implements RightsMetadata {
     final TableCommitter committer;
-    private final Access access;
+    
 
     DefiningMetadata(
             ConnectorScope scope,
@@ -59,9 +61,9 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
             ManifestTree manifestTree,
             TableCommitter committer,
             Access access) {
-        super(scope, nameResolver, definitions, manifestTree);
+        super(scope, nameResolver, definitions, manifestTree, access);
         this.committer = committer;
-        this.access = access;
+        
     }
 
     @Override
@@ -117,16 +119,15 @@ abstract class DefiningMetadata extends ReadMetadata implements RightsMetadata {
         if (view.getOriginalSql().toLowerCase(Locale.ROOT).contains(Command.ROUTINE)) {
             throw new TrinoException(NOT_SUPPORTED, "A view cannot call " + Command.ROUTINE);
         }
-        committer.apply(change -> {
-            Accounts.requireNoNamesake(change, session.getUser(), scope.snapshot());
+        Snapshot before = committer.apply(change -> { Accounts.requireNoNamesake(change, session.getUser(), scope.snapshot());
  String owner = Rights.nextOwner(change.snapshot(), Tables.key(name), session.getUser());
             TableRules.createView(
                     change,
                     name,
                     Relation.View.of(view).withDefiner(view.getOwner().map(_ -> owner)),
                     replace);
-            Rights.claim(change, Tables.key(name), owner, scope.snapshot(), /* passesToMaker= */ true);
-        });
+            Rights.claim(change, Tables.key(name), owner, scope.snapshot(), /* passesToMaker= */ true); });
+ access.recordReplacement(session, new Securable.Table(name), before, Rights.nextOwner(before, Tables.key(name), session.getUser()));
     }
 
     /** Makes the user the owner of the table that a transaction creates. */
