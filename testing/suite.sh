@@ -16,7 +16,7 @@ long_parts=(HostileClientsTest acceptance-tables acceptance-commands AttachedCat
     cluster OperatorTest LoadTest GuardedClusterTest UpgradeTest TrainingPromisesTest acceptance-programs acceptance-security ModelContentsTest
     acceptance-analysts testing-simulation DurabilityTest acceptance-exchange ScriptsTest UnattendedTest HungryQueriesTest
     OtherPeoplesFilesTest acceptance-documents StuckWorkTest ExtremeArgumentsTest NodeOptionsTest WorkerLossTest LostDisksTest
-    SickAndAbsentNodesTest TeamsTest SearchTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
+    SickAndAbsentNodesTest TeamsTest PlantedSecretTest SearchTest acceptance-operations SharingTest core-executor FullHeapTest WideValuesTest TroubledNodesTest FeedFaultsTest SmallNodesTest
     MillionFilesTest UpkeepTest MountedDiskTest BadDayTest acceptance-storage acceptance-console training core-tensor ArchiveTest IdleMemoryTest)
 
 # ./weft test quick leaves out these unit tests, which take longer than about fifteen seconds, and the acceptance and fuzz modules.

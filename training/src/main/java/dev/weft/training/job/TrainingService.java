@@ -1,7 +1,5 @@
 package dev.weft.training.job;
 
-import dev.weft.training.source.Reading;
-import java.util.Set;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
@@ -41,6 +39,7 @@ import dev.weft.training.model.Provenance;
 import dev.weft.training.scoring.Validator;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.FrozenQuery;
+import dev.weft.training.source.Reading;
 import dev.weft.training.source.StatementDrawings;
 import dev.weft.training.version.DamageProbe;
 import dev.weft.training.version.TrainingRecipe;
@@ -52,6 +51,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -190,22 +190,23 @@ public final class TrainingService implements AutoCloseable {
                 Job job = draft.apply(snapshot);
                 Transaction.Builder change = JobDrawings.handOver(Jobs.submit(snapshot, job), job, drawn);
                 Set<Reading> read = readsNothing(asked, model, pinned) ? Set.of() : source.readings();
-                return rider.apply(Provenance.add(change, model, read))
-                        .build();
+                return rider.apply(Provenance.add(change, model, read)).build();
             });
             return alreadyOrdered(decidedAt, model, trainRequest).orElseGet(() -> new Accepted(draft.apply(decidedAt)));
         }
     }
 
     private static boolean readsNothing(TrainRequest asked, Model model, Snapshot snapshot) {
-        return asked.extent().equals(new TrainRequest.Iterations(0)) && Versions.latest(snapshot, model).isPresent();
+        return asked.extent().equals(new TrainRequest.Iterations(0))
+                && Versions.latest(snapshot, model).isPresent();
     }
 
     /** A job of no iterations reads nothing of today's tables, so it works even if the model's query no longer does. */
     private FrozenQuery sourceFor(TrainRequest asked, Model model, Snapshot snapshot) {
         Optional<TrainingRecipe> last =
                 Versions.latest(snapshot, model).map(latest -> Versions.recipeOf(snapshot, model, latest));
-        if (readsNothing(asked, model, snapshot)) { return last.orElseThrow().source();
+        if (readsNothing(asked, model, snapshot)) {
+            return last.orElseThrow().source();
         }
         FrozenQuery source = feeds.freeze(model.definition().trainingSource(), snapshot);
         last.flatMap(recipe -> feeds.typeChangeSince(

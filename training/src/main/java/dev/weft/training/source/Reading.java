@@ -1,10 +1,10 @@
 package dev.weft.training.source;
 
-import com.google.common.collect.ImmutableSortedSet;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,7 +19,8 @@ import java.util.Set;
  * @param readers digests of the accounts that could read it when it came into a model of theirs. Owning a model does not count as that
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record Reading(SourceId source, Optional<String> table, Set<View> through, Optional<Place> place, Set<String> readers) {
+public record Reading(
+        SourceId source, Optional<String> table, Set<View> through, Optional<Place> place, Set<String> readers) {
     /**
      * Where a stored table or view stood when it was read, and whose it was. Both outlast it, and are the same for a table that a
      * nightly run builds anew.
@@ -76,6 +77,8 @@ public record Reading(SourceId source, Optional<String> table, Set<View> through
                 table,
                 through.stream()
                         .map(view -> view.withId(view.id.inUnknownEdition()))
-                        .collect(toImmutableSet()), place, readers);
+                        .collect(toImmutableSet()),
+                place,
+                readers);
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.training.job;
 
-import dev.weft.training.model.Provenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelRef;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
@@ -116,7 +116,13 @@ final class LostVersionsTest {
         });
         var clone = new Model("clone", "other", Instant.EPOCH, model.definition(), model.inputs());
 
-        commands().clone(model, VersionSelector.LATEST, clone, snapshot -> Provenance.of(snapshot, model), UnaryOperator.identity());
+        commands()
+                .clone(
+                        model,
+                        VersionSelector.LATEST,
+                        clone,
+                        snapshot -> Provenance.of(snapshot, model),
+                        UnaryOperator.identity());
 
         assertThat(Versions.latest(staged.now(), clone).map(Version::minCopies)).contains(2);
     }

@@ -1,6 +1,5 @@
 package dev.weft.sql.trino;
 
-import dev.weft.sql.trino.internal.SessionRoles;
 import static io.airlift.jaxrs.JaxrsBinder.jaxrsBinder;
 
 import com.google.inject.Binder;
@@ -58,6 +57,7 @@ import dev.weft.sql.trino.heap.GuardedFunctions;
 import dev.weft.sql.trino.heap.HeapGuard;
 import dev.weft.sql.trino.internal.GatewayQueries;
 import dev.weft.sql.trino.internal.InternalSessions;
+import dev.weft.sql.trino.internal.SessionRoles;
 import dev.weft.sql.trino.mend.FrameBounds;
 import dev.weft.sql.trino.mend.RangeSearch;
 import dev.weft.sql.trino.nodes.LiveNodes;
@@ -292,7 +292,7 @@ final class TrinoModules {
                 .toInstance(new SystemRights(
                         new Access(node.catalog(), listenerSettings.passwords()), binder.getProvider(Metadata.class)));
         binder.bind(QuerySessionSupplier.class).in(Singleton.class);
- binder.bind(SessionRoles.class).in(Singleton.class);
+        binder.bind(SessionRoles.class).in(Singleton.class);
         OptionalBinder.newOptionalBinder(binder, SessionSupplier.class)
                 .setBinding()
                 .to(InternalSessions.class)

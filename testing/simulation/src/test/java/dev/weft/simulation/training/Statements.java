@@ -1,6 +1,5 @@
 package dev.weft.simulation.training;
 
-import dev.weft.training.model.Provenance;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -21,6 +20,7 @@ import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
 import dev.weft.training.source.SourceQuery;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;

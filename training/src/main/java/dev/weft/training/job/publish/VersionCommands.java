@@ -1,6 +1,5 @@
 package dev.weft.training.job.publish;
 
-import java.util.function.Function;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -83,7 +83,11 @@ public record VersionCommands(ClusterNode cluster, Store store) {
      * @return the snapshot to which the change was made
      */
     public Snapshot clone(
-            Model model, VersionSelector selector, Model clone, Function<Snapshot, Provenance> provenance, UnaryOperator<Transaction.Builder> rider) {
+            Model model,
+            VersionSelector selector,
+            Model clone,
+            Function<Snapshot, Provenance> provenance,
+            UnaryOperator<Transaction.Builder> rider) {
         try (PinnedSnapshot pin = store.pin()) {
             if (!ModelRef.to(model).get(pin.snapshot()).equals(model)) {
                 throw new ModelException(

@@ -1,22 +1,22 @@
 package dev.weft.sql.io.backup;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
-import dev.weft.training.model.Provenance;
-import dev.weft.sql.tables.access.Readers;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.tables.access.Lineages;
+import dev.weft.sql.tables.access.Readers;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides whose a {@link RestoredPart} is, and with whose rights it runs. It keeps no grant, since some may have been revoked after the backup.
@@ -37,7 +37,8 @@ record RestoredRights(Snapshot now, Snapshot backup, boolean ownBackup) {
     }
 
     List<Put> appliedTo(List<Put> records) {
-        return records.stream().map(record -> new Put(record.key(), adapted(record), record.roots()))
+        return records.stream()
+                .map(record -> new Put(record.key(), adapted(record), record.roots()))
                 .toList();
     }
 

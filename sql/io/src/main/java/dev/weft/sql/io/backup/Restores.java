@@ -1,6 +1,5 @@
 package dev.weft.sql.io.backup;
 
-import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Migration;
@@ -9,6 +8,7 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.io.lost.NeededFiles;
 import dev.weft.sql.tables.access.ContentAge;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
@@ -125,9 +125,10 @@ record Restores(
                     cluster.membership().probeMajority(cluster.catalog().snapshot());
                 }
                 long revision = cluster.catalog().snapshot().revision();
-                List<Put> records = adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())).stream()
-                        .map(record -> Rights.arrivingAt(revision, record))
-                        .toList();
+                List<Put> records =
+                        adapt.apply(listing.renamed(restored.names()).onAtMost(restored.fewestCopies())).stream()
+                                .map(record -> Rights.arrivingAt(revision, record))
+                                .toList();
                 RestoreRules.installInTurn(
                         cluster.catalog(),
                         open.lease(),

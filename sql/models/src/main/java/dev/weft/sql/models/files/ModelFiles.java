@@ -212,7 +212,8 @@ public final class ModelFiles implements Extension, WebService {
             Securable object = new Securable.Model(model.name());
             Permissions.require(
                     permissions.manages(object) && permissions.seesSourceOf(model), "import into " + object);
-            Version version = new ModelImport(cluster, store, feeds, memory).run(pin, model, request.body(), request.user());
+            Version version =
+                    new ModelImport(cluster, store, feeds, memory).run(pin, model, request.body(), request.user());
             return new Response("text/plain", version.fingerprint().getBytes(UTF_8));
         }
     }

@@ -1,6 +1,5 @@
 package dev.weft.sql.models.files;
 
-import dev.weft.sql.tables.access.Readers;
 import static dev.weft.training.model.ModelException.invalid;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -16,6 +15,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.language.Operator;
 import dev.weft.language.Step;
 import dev.weft.sql.tables.access.ProvenanceMigration;
+import dev.weft.sql.tables.access.Readers;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Lease;
 import dev.weft.store.OpenLease;
@@ -62,7 +62,8 @@ record ModelImport(ClusterNode cluster, Store store, Feeds feeds, ImportMemory.C
         Safetensors head = Safetensors.read(file, memory::addOnHeap);
         requireFitForVersion0(before, head);
         FrozenQuery source = feeds.freeze(before.definition().trainingSource(), pin.snapshot());
-        List<Reading> readings = new ArrayList<>(Readers.alsoBy(importer, pin.snapshot(), readingsIn(head, pin.snapshot(), before)));
+        List<Reading> readings =
+                new ArrayList<>(Readers.alsoBy(importer, pin.snapshot(), readingsIn(head, pin.snapshot(), before)));
         readings.addAll(source.readings());
         try (OpenLease open = store.openLease("import into " + before.name())) {
             Lease lease = open.lease();

@@ -1,6 +1,5 @@
 package dev.weft.sql.models.input;
 
-import dev.weft.sql.tables.access.Readers;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.DataFormat;
@@ -8,7 +7,7 @@ import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQueries;
-import dev.weft.sql.tables.access.Readings;
+import dev.weft.sql.tables.access.Readers;
 import dev.weft.sql.tables.audit.InnerReads;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;

@@ -7,7 +7,6 @@ import dev.weft.sql.models.syntax.ModelStatement;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
-import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.Store;
 import dev.weft.training.encoding.ColumnSpelling;
@@ -337,9 +336,12 @@ record ChangingStatements(
             List<String> changes = new ArrayList<>(inWords(KeptLabel.changes(old.target(), aligned.target())));
             changes.addAll(DefinitionChanges.between(seen, old, defined, aligned));
             noteNeeded(snapshot, seen, recipe, changes);
-            var rider = fedBy(seen, access.provenanceFor(seen.definition().source().user(), snapshot, candidate).readings());
+            var rider = fedBy(
+                    seen,
+                    access.provenanceFor(seen.definition().source().user(), snapshot, candidate)
+                            .readings());
 
-    return result(seen, change.promote(goingOn, version, defined.inputs(), rider), changes);
+            return result(seen, change.promote(goingOn, version, defined.inputs(), rider), changes);
         }
     }
 

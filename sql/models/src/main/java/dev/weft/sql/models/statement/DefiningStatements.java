@@ -1,6 +1,5 @@
 package dev.weft.sql.models.statement;
 
-import dev.weft.sql.tables.access.syntax.Securable;
 import static io.trino.spi.StandardErrorCode.GENERIC_USER_ERROR;
 import static io.trino.spi.type.VarcharType.VARCHAR;
 
@@ -21,6 +20,7 @@ import dev.weft.sql.models.tables.ModelTables;
 import dev.weft.sql.spi.statement.Command.Context;
 import dev.weft.sql.spi.syntax.Excerpt;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.Lease;
@@ -155,7 +155,8 @@ final class DefiningStatements {
                             .build()
                     : Transaction.on(snapshot).build());
             recordNewOwner(model, create.ifExists(), context, decidedAt);
- return Stream.concat( InputColumnRow.rows(encoding).stream(),
+            return Stream.concat(
+                            InputColumnRow.rows(encoding).stream(),
                             noteOfReplacing(create.model(), create.ifExists(), decidedAt)
                                     .map(InputColumnRow::replaced)
                                     .stream())
@@ -208,14 +209,17 @@ final class DefiningStatements {
         Model model = new Model(clone.model(), UUID.randomUUID().toString(), Instant.now(), definition, base.inputs());
         limits.plan(context.session().getUser(), () -> check(model, Optional.empty()));
         model.requireChancesToFit(store);
-        
 
-    Snapshot decidedAt = versions.clone(
-                original, clone.version(), model, snapshot -> access.provenanceFor(definition.source().user(), snapshot, original), change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
+        Snapshot decidedAt = versions.clone(
+                original,
+                clone.version(),
+                model,
+                snapshot -> access.provenanceFor(definition.source().user(), snapshot, original),
+                change -> isWanted(clone.model(), clone.ifExists(), context, change.snapshot())
                         ? owned(change, model, before).requireAbsent(Tables.schemaKey(model.name()))
                         : Transaction.on(change.snapshot()));
         recordNewOwner(model, clone.ifExists(), context, decidedAt);
- return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
+        return noteOfReplacing(clone.model(), clone.ifExists(), decidedAt).stream()
                 .map(List::<Object>of)
                 .toList();
     }
@@ -290,7 +294,11 @@ final class DefiningStatements {
 
     private void recordNewOwner(Model model, IfExists ifExists, Context context, Snapshot before) {
         if (ifExists == IfExists.REPLACE) {
-            access.recordReplacement(context.session(), new Securable.Model(model.name()), before, model.definition().source().user());
+            access.recordReplacement(
+                    context.session(),
+                    new Securable.Model(model.name()),
+                    before,
+                    model.definition().source().user());
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.sql.spi.query;
 
-import java.util.Optional;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.rpc.RemoteFailure;
 import io.trino.spi.TrinoException;
@@ -9,6 +8,7 @@ import io.trino.spi.connector.ColumnMetadata;
 import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.type.Type;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Runs SQL on this gateway on behalf of the system itself. Failures are {@link TrinoException}s, as a client would see them. */

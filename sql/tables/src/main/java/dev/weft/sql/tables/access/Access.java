@@ -1,24 +1,19 @@
 package dev.weft.sql.tables.access;
 
-import dev.weft.sql.tables.access.syntax.AccessStatement.SetOwner;
-import java.util.Optional;
-import dev.weft.sql.tables.audit.AuditStream;
-import dev.weft.sql.tables.audit.AuditEvent;
-import dev.weft.sql.tables.access.syntax.Securable;
-import io.trino.spi.connector.ConnectorSession;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.statement.StatementScope;
-import dev.weft.sql.tables.accounts.Account;
-import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.access.syntax.AccessStatement.SetOwner;
+import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.Audit;
+import dev.weft.sql.tables.audit.AuditEvent;
+import dev.weft.sql.tables.audit.AuditStream;
 import dev.weft.training.model.Model;
-import dev.weft.training.model.Models;
 import dev.weft.training.model.Provenance;
-import dev.weft.training.source.Reading;
-import java.util.Set;
+import io.trino.spi.connector.ConnectorSession;
+import java.util.Optional;
 
 /**
  * The rules of access, for any code on a gateway that shows or changes something on a user's behalf. SQL that is run
@@ -87,7 +82,11 @@ public final class Access {
     public void recordReplacement(ConnectorSession session, Securable object, Snapshot before, String owner) {
         Rights old = Rights.of(before, object.key());
         if (object.existsIn(before) && !old.isOwnedBy(owner)) {
-            recordHandover(session, object, owner, "From %s, by replacing it".formatted(old.owner().orElse("nobody")));
+            recordHandover(
+                    session,
+                    object,
+                    owner,
+                    "From %s, by replacing it".formatted(old.owner().orElse("nobody")));
             audit.flush();
         }
     }
@@ -97,7 +96,9 @@ public final class Access {
     }
 
     void recordGrant(ConnectorSession session, String statement, String outcome, String detail) {
-        String address = Optional.ofNullable(queries).flatMap(engine -> engine.senderOf(session.getQueryId())).orElse(null);
+        String address = Optional.ofNullable(queries)
+                .flatMap(engine -> engine.senderOf(session.getQueryId()))
+                .orElse(null);
         audit.record(AuditEvent.of(AuditStream.GRANTS, session.getUser(), address)
                 .withStatement(session.getQueryId(), statement)
                 .withOutcome(outcome, detail));

@@ -28,7 +28,6 @@ import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditEvent;
-import dev.weft.sql.tables.audit.AuditStream;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
@@ -118,8 +117,7 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         String text = statement.withoutPassword(sql);
         for (String line : text.length() <= AuditEvent.STATEMENT_LENGTH_MAX ? List.of(text) : statement.changes()) {
             access.recordGrant(context.session(), line, outcome, object);
-
-    }
+        }
         access.audit().flush();
     }
 
@@ -204,9 +202,14 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                 update(context.scope(), handover::make);
                 access.recordHandover(context.session(), handover.object(), receiver, handover.summary());
 
-    complete(handover::passOnNextDropped);
+                complete(handover::passOnNextDropped);
             }
-        } catch (CatalogUnavailable e) { throw WeftError.OUTCOME_UNKNOWN.withoutRestart(e.getMessage() + "; SHOW GRANTS tells what has been handed over", e); } finally { access.audit().flush(); }
+        } catch (CatalogUnavailable e) {
+            throw WeftError.OUTCOME_UNKNOWN.withoutRestart(
+                    e.getMessage() + "; SHOW GRANTS tells what has been handed over", e);
+        } finally {
+            access.audit().flush();
+        }
         Snapshot after = catalog.latest();
         return handovers.stream()
                 .map(handover -> Arrays.<Object>asList(
@@ -227,7 +230,8 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                     .isEmpty();
             if (isNew) {
                 requireNoViewRunsAs(change.snapshot(), account.name());
-                if (!partOf(rest -> forgetSome(rest, account.name()), change.snapshot()).writesNothing()) {
+                if (!partOf(rest -> forgetSome(rest, account.name()), change.snapshot())
+                        .writesNothing()) {
                     throw Accounts.stillBeingDropped(account.name());
                 }
             }
@@ -277,9 +281,10 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
         Snapshot snapshot = change.snapshot();
         Accounts.forgetSome(change, name);
 
-    if (change.build().writesNothing() && Accounts.isFormerUser(snapshot, name)) {
+        if (change.build().writesNothing() && Accounts.isFormerUser(snapshot, name)) {
             DroppedTable.disownSome(
-                    change.requireUnchanged(Accounts.PREFIX + name), DroppedTable.allIn(snapshot), name); }
+                    change.requireUnchanged(Accounts.PREFIX + name), DroppedTable.allIn(snapshot), name);
+        }
     }
 
     private static void setPassword(Permissions permissions, Transaction.Builder change, AlterUser alter) {

@@ -25,7 +25,10 @@ final class AccessListings {
         return Accounts.all(permissions.snapshot(), kind).stream()
                 .filter(account -> permissions.isAdministrator() || permissions.actsAs(account.name()))
                 .map(account -> List.<Object>of(
-                        account.name(), permissions.rolesGrantedTo(account.name()).stream().sorted().toList()))
+                        account.name(),
+                        permissions.rolesGrantedTo(account.name()).stream()
+                                .sorted()
+                                .toList()))
                 .toList();
     }
 

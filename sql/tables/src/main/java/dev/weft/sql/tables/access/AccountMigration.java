@@ -70,8 +70,9 @@ public final class AccountMigration {
                 .ifPresentOrElse(
                         object -> {
                             Handover.runAs(change, object.getKey(), Accounts.absent(role));
-                            Rights.put(
-                                    change, object.getKey(), object.getValue().withoutOwner());
+                            change.put(
+                                    Rights.key(object.getKey()),
+                                    object.getValue().withoutOwner());
                         },
                         () -> DroppedTable.disownSome(change, DroppedTable.allIn(change.snapshot()), role));
     }

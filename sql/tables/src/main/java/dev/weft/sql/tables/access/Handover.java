@@ -1,12 +1,12 @@
 package dev.weft.sql.tables.access;
 
-import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.CatalogQuota;
+import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.training.job.records.Jobs;
@@ -63,7 +63,10 @@ record Handover(
         Rights handed = old.withOwner(receiver).withGrants(keepsGrants() ? old.grants() : Map.of());
         runAs(change, object.key(), receiver);
         // A view would be open to those with rights to its schema.
-        Rights.put(change, object.key(), handed.withInherited(object instanceof Securable.Table && (old.inherited() || !shareable)));
+        Rights.put(
+                change,
+                object.key(),
+                handed.withInherited(object instanceof Securable.Table && (old.inherited() || !shareable)));
         if (object instanceof Securable.Model(String name)) {
             Model model = Models.get(now, name);
             Provenance.put(change, model, access.provenanceFor(receiver, now, model));
@@ -129,8 +132,11 @@ record Handover(
         if (object instanceof Securable.Model(String name)) {
             Models.find(after, name)
                     .filter(model -> access.enforced()
-                            && !new SourceRights(access.permissions(receiver, after)).hasReadAllOf(model, Provenance.of(after, model)))
-                    .ifPresent(_ -> sentences.add("What it knows of its sources stays closed to %s; GRANT INSPECT opens that".formatted(receiver)));
+                            && !new SourceRights(access.permissions(receiver, after))
+                                    .hasReadAllOf(model, Provenance.of(after, model)))
+                    .ifPresent(_ ->
+                            sentences.add("What it knows of its sources stays closed to %s; GRANT INSPECT opens that"
+                                    .formatted(receiver)));
         } else if (Rights.of(after, object.key()).inherited()) {
             sentences.add(
                     lendsNothing
@@ -138,7 +144,7 @@ record Handover(
                             : "Only its owner can read it, until that owner grants on it");
         }
 
-    return sentences.isEmpty() ? Optional.empty() : Optional.of(String.join(". ", sentences));
+        return sentences.isEmpty() ? Optional.empty() : Optional.of(String.join(". ", sentences));
     }
 
     private boolean isClosedToReceiver(SourceQuery text, Snapshot after) {
@@ -149,8 +155,6 @@ record Handover(
             return false;
         }
     }
-
-    
 
     private static void check(Permissions giver, Transaction.Builder change, Securable object, String receiver) {
         Permissions.require(giver.manages(object), "hand over " + object);

@@ -66,7 +66,8 @@ public final class Lineages {
                 reading.through().stream()
                         .map(view -> view.withId(orCopy(view.id())))
                         .collect(Collectors.toSet()),
-                reading.place(), reading.readers());
+                reading.place(),
+                reading.readers());
     }
 
     private SourceId orCopy(SourceId source) {

@@ -1,9 +1,6 @@
 package dev.weft.sql.tables.access;
 
-import java.util.function.Predicate;
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.access.Lineages.Heir;
-import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
@@ -17,8 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The sources that a grant of {@link Privilege#INSPECT} covers: those that its giver could have granted, and later ones with the same names and
@@ -31,7 +28,7 @@ final class OpenedSources {
     static Set<String> marksFor(Permissions giver, Model model) {
         var lineages = new Lineages(giver.snapshot());
 
-    Set<String> marks = new TreeSet<>();
+        Set<String> marks = new TreeSet<>();
         for (Reading reading : pastAndPresent(giver, model)) {
             List<Heir> heirs = lineages.heirsOf(reading.source());
             Permissions.require(
@@ -49,12 +46,15 @@ final class OpenedSources {
     /** Whether a user passes the test of {@link #marksFor}, as she must to show others a model's sources in any way. */
     static boolean couldOpen(Permissions giver, Model model) {
         var lineages = new Lineages(giver.snapshot());
-        return pastAndPresent(giver, model).stream().allMatch(reading -> couldGrant(giver, reading, lineages.heirsOf(reading.source())));
+        return pastAndPresent(giver, model).stream()
+                .allMatch(reading -> couldGrant(giver, reading, lineages.heirsOf(reading.source())));
     }
 
     private static Set<Reading> pastAndPresent(Permissions giver, Model model) {
-        Set<Reading> readings = new LinkedHashSet<>(Provenance.of(giver.snapshot(), model).readings());
-        giver.tryToRun(model.definition().trainingSource()).ifPresent(now -> readings.addAll(Readings.of(now, giver.snapshot())));
+        Set<Reading> readings =
+                new LinkedHashSet<>(Provenance.of(giver.snapshot(), model).readings());
+        giver.tryToRun(model.definition().trainingSource())
+                .ifPresent(now -> readings.addAll(Readings.of(now, giver.snapshot())));
         return readings;
     }
 
@@ -89,7 +89,7 @@ final class OpenedSources {
         }
         Set<String> own = Readers.marksOf(giver);
 
-    return reading.place()
+        return reading.place()
                 .filter(place -> !Collections.disjoint(place.owners(), own))
                 .isPresent();
     }

@@ -1,10 +1,7 @@
 package dev.weft.sql.tables.access;
 
-import dev.weft.sql.tables.accounts.Account;
-import java.util.function.Function;
-import com.google.common.collect.Sets;
-import java.util.List;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.CpuBudget;
@@ -13,6 +10,7 @@ import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.QuerySettings;
 import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
@@ -30,11 +28,12 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.security.AccessDeniedException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -77,7 +76,8 @@ public final class Permissions {
         this.enforced = enforced;
         this.queries = queries;
         RightsAt then = RightsAt.of(user, snapshot, snapshot, enforced);
-        this.moments = current == snapshot ? List.of(then) : List.of(then, RightsAt.of(user, snapshot, current, enforced));
+        this.moments =
+                current == snapshot ? List.of(then) : List.of(then, RightsAt.of(user, snapshot, current, enforced));
         this.names = Sets.intersection(then.names(), moments.getLast().names());
         this.administrator = always(RightsAt::isAdministrator);
     }
@@ -108,18 +108,23 @@ public final class Permissions {
 
     /** The roles that the user has, also where nothing is enforced. */
     public Set<String> roles() {
-        return Set.copyOf(Sets.intersection(Set.copyOf(Accounts.rolesOf(snapshot, user)), Set.copyOf(Accounts.rolesOf(current, user))));
+        return Set.copyOf(Sets.intersection(
+                Set.copyOf(Accounts.rolesOf(snapshot, user)), Set.copyOf(Accounts.rolesOf(current, user))));
     }
 
     /** The roles that an account was granted directly. */
     Set<String> rolesGrantedTo(String member) {
-        Function<Snapshot, Set<String>> at = moment -> Accounts.find(moment, member).map(Account::roles).orElse(Set.of());
+        Function<Snapshot, Set<String>> at =
+                moment -> Accounts.find(moment, member).map(Account::roles).orElse(Set.of());
         return Sets.intersection(at.apply(snapshot), at.apply(current));
     }
 
     /** An object's owner and grants, as far as they hold. */
     Rights rightsOn(Securable object) {
-        return moments.stream().map(at -> at.on(object.key())).reduce(Rights::sharedWith).orElseThrow();
+        return moments.stream()
+                .map(at -> at.on(object.key()))
+                .reduce(Rights::sharedWith)
+                .orElseThrow();
     }
 
     public Snapshot snapshot() {
@@ -178,7 +183,9 @@ public final class Permissions {
 
     /** Whether the model knows of sources that this user, though she may own it, has never been able to read. */
     public boolean isLeftOutOf(Model model) {
-        return !administrator && !sources.get().hasReadAllOf(model, Provenance.of(snapshot, model)) && !seesSourceOf(model);
+        return !administrator
+                && !sources.get().hasReadAllOf(model, Provenance.of(snapshot, model))
+                && !seesSourceOf(model);
     }
 
     boolean speaksForOwnerOf(Securable object) {
@@ -252,9 +259,7 @@ public final class Permissions {
         // The model may be gone by now, and its provenance with it.
         Provenance provenance = Provenance.of(snapshot, model);
         return sources.get().sees(model, provenance)
-                && (current == snapshot
-                        || new SourceRights(atPresent())
-                                .sees(model, provenance));
+                && (current == snapshot || new SourceRights(atPresent()).sees(model, provenance));
     }
 
     /** Whether the user may see how a model encodes its inputs, and how they have drifted. */
@@ -379,5 +384,4 @@ public final class Permissions {
     private Permissions atPresent() {
         return new Permissions(user, current, current, enforced, queries);
     }
-
-    }
+}

@@ -1,23 +1,24 @@
 package dev.weft.sql.tables.access;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.List;
-import java.util.Collection;
-import dev.weft.training.source.SourceId;
-import dev.weft.training.source.Reading;
-import dev.weft.training.model.Models;
-import dev.weft.sql.tables.accounts.Rights;
-import dev.weft.sql.tables.accounts.Privilege;
-import dev.weft.sql.tables.accounts.Accounts;
-import dev.weft.sql.tables.accounts.Account;
-import dev.weft.cluster.catalog.Snapshot;
-import com.google.common.collect.Sets;
-import dev.weft.sql.spi.query.InternalQueries.Description;
-import com.google.common.base.Suppliers;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.spi.query.InternalQueries.Description;
+import dev.weft.sql.tables.accounts.Account;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.training.model.Models;
+import dev.weft.training.source.Reading;
+import dev.weft.training.source.SourceId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Records with a {@link Reading} who could read it. Only they keep a right to what a model knows of a source that is gone or replaced. */
 public final class Readers {
@@ -39,7 +40,11 @@ public final class Readers {
                 .map(reading -> reading.by(Stream.concat(
                                 Stream.of(user),
                                 teams.stream()
-                                        .filter(team -> isOpenTo(RightsAt.of(team, snapshot, snapshot, true), reading, names, lineages.get())))
+                                        .filter(team -> isOpenTo(
+                                                RightsAt.of(team, snapshot, snapshot, true),
+                                                reading,
+                                                names,
+                                                lineages.get())))
                         .map(reader -> markOf(snapshot, reader))
                         .collect(toImmutableSet())))
                 .collect(toImmutableSet());
@@ -48,7 +53,9 @@ public final class Readers {
     /** The same readings, by one more account. */
     public static List<Reading> alsoBy(String login, Snapshot snapshot, Collection<Reading> readings) {
         Set<String> mark = Set.of(markOf(snapshot, login));
-        return readings.stream().map(reading -> reading.by(Sets.union(reading.readers(), mark))).toList();
+        return readings.stream()
+                .map(reading -> reading.by(Sets.union(reading.readers(), mark)))
+                .toList();
     }
 
     /** The marks of those users and roles whose names pass a test. */
@@ -79,7 +86,8 @@ public final class Readers {
     private static boolean isOpenTo(RightsAt team, Reading reading, Set<String> namesOfMember, Lineages lineages) {
         Set<String> own = namesOfMember.stream().map(Readings::digest).collect(toImmutableSet());
         Stream<SourceId> lenders = reading.through().stream()
-                .filter(view -> view.definer().filter(definer -> !own.contains(definer)).isPresent())
+                .filter(view ->
+                        view.definer().filter(definer -> !own.contains(definer)).isPresent())
                 .map(Reading.View::id);
         return Stream.concat(Stream.of(reading.source()), lenders)
                 .flatMap(source -> lineages.heirsOf(source).stream())

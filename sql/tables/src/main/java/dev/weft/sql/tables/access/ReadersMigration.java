@@ -1,19 +1,20 @@
 package dev.weft.sql.tables.access;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import dev.weft.training.version.Versions;
-import dev.weft.training.version.TrainingRecipe;
-import dev.weft.training.source.Reading;
-import dev.weft.training.model.Provenance;
-import dev.weft.training.model.Models;
-import dev.weft.training.model.Model;
-import dev.weft.sql.tables.accounts.Rights;
-import dev.weft.sql.tables.accounts.Accounts;
-import dev.weft.cluster.catalog.Transaction;
-import dev.weft.cluster.catalog.Snapshot;
-import dev.weft.cluster.base.Json;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
+import dev.weft.cluster.base.Json;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.catalog.Transaction;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.training.model.Model;
+import dev.weft.training.model.Models;
+import dev.weft.training.model.Provenance;
+import dev.weft.training.source.Reading;
+import dev.weft.training.version.TrainingRecipe;
+import dev.weft.training.version.Versions;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The step of the migration to format 6 that records who could read each model's sources. Earlier formats took its owner for that, unless a flag said

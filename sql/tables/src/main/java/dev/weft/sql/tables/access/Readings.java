@@ -42,8 +42,8 @@ public final class Readings {
             }
             AttachedCatalog.find(snapshot, use.name().getCatalogName())
                     .map(catalog -> new SourceId(idOf(catalog).lineage(), digest(use.mark())))
-                    .ifPresent(
-                            id -> readings.add(new Reading(id, Optional.of(quoted(name)), through, Optional.empty(), Set.of())));
+                    .ifPresent(id -> readings.add(
+                            new Reading(id, Optional.of(quoted(name)), through, Optional.empty(), Set.of())));
         }
         // Another user who runs such a query may get other rows.
         if (query.functions().stream().anyMatch(function -> OF_THE_READER.contains(function.name()))) {
@@ -81,7 +81,8 @@ public final class Readings {
                 id,
                 Optional.empty(),
                 through,
-                Optional.of(new Reading.Place(digest(key), owners)).filter(_ -> !id.equals(SourceId.NOTHING)), Set.of());
+                Optional.of(new Reading.Place(digest(key), owners)).filter(_ -> !id.equals(SourceId.NOTHING)),
+                Set.of());
     }
 
     static String markOf(String account, String id) {

@@ -1,19 +1,19 @@
 package dev.weft.sql.tables.access;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.Collections;
-import io.trino.spi.connector.SchemaTableName;
+import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.Privilege;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Tables;
-import dev.weft.sql.tables.accounts.Rights;
-import dev.weft.sql.tables.accounts.Privilege;
-import dev.weft.sql.tables.accounts.Accounts;
-import dev.weft.sql.tables.access.syntax.Securable;
-import dev.weft.cluster.catalog.Snapshot;
+import io.trino.spi.connector.SchemaTableName;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One user's rights at one moment.
@@ -73,7 +73,11 @@ record RightsAt(Snapshot seen, Snapshot moment, Set<String> names, boolean isAdm
             return Rights.of(moment, key);
         }
         Rights then = Rights.of(seen, key).withGrants(Map.of());
-        return then.owner().filter(owner -> Accounts.hasKeptAll(seen, moment, owner)).isPresent() ? then : then.withoutOwner();
+        return then.owner()
+                        .filter(owner -> Accounts.hasKeptAll(seen, moment, owner))
+                        .isPresent()
+                ? then
+                : then.withoutOwner();
     }
 
     private Stream<Rights> over(Securable object) {
@@ -108,6 +112,7 @@ record RightsAt(Snapshot seen, Snapshot moment, Set<String> names, boolean isAdm
 
     @SuppressWarnings("ReferenceEquality") // It only spares the look-ups.
     private boolean isStillThere(String key) {
-        return seen == moment || Rights.of(seen, key).since() == Rights.of(moment, key).since();
+        return seen == moment
+                || Rights.of(seen, key).since() == Rights.of(moment, key).since();
     }
 }

@@ -1,9 +1,7 @@
 package dev.weft.sql.tables.access;
 
-import java.util.Collections;
-import com.google.common.collect.Sets;
-import java.util.function.Predicate;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.spi.query.InternalQueries.Description;
 import dev.weft.sql.spi.query.InternalQuery;
@@ -23,11 +21,13 @@ import io.trino.spi.ErrorType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -60,7 +60,8 @@ final class SourceRights {
         SourceQuery query = model.definition().trainingSource();
         Predicate<Reading> known = knownAsOwner(model, provenance);
         return readByRunning(query, owns(model))
-                .filter(open -> provenance.readings().stream().allMatch(reading -> mayKnow(reading, open, query, known.test(reading))))
+                .filter(open -> provenance.readings().stream()
+                        .allMatch(reading -> mayKnow(reading, open, query, known.test(reading))))
                 .isPresent();
     }
 
@@ -74,7 +75,8 @@ final class SourceRights {
         Provenance provenance = Provenance.of(snapshot, model);
         SourceQuery query = model.definition().trainingSource();
         Predicate<Reading> known = knownAsOwner(model, provenance);
-        Supplier<Set<Reading>> open = Suppliers.memoize(() -> readByRunning(query, false).orElse(Set.of()));
+        Supplier<Set<Reading>> open =
+                Suppliers.memoize(() -> readByRunning(query, false).orElse(Set.of()));
         Set<String> own = Readers.marksOf(user);
         Set<String> mark = Set.of(Readers.markOf(snapshot, user.user()));
         return Provenance.of(provenance.readings().stream()
@@ -107,7 +109,9 @@ final class SourceRights {
         return isAmong(reading, open) && !reading.source().equals(SourceId.NOTHING);
     }
 
-    private boolean mayRead(Reading reading, Set<Reading> open, SourceQuery query, boolean known) { return isOpen(reading, open) || ((known || reading.source().edition().equals(ANY_EDITION)) && mayReadWhatIsLeft(reading, query))
+    private boolean mayRead(Reading reading, Set<Reading> open, SourceQuery query, boolean known) {
+        return isOpen(reading, open)
+                || ((known || reading.source().edition().equals(ANY_EDITION)) && mayReadWhatIsLeft(reading, query))
                 || mayReadTheSame(reading, query);
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.sql.tables.access;
 
-import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
@@ -45,9 +44,7 @@ public record StandardListings(Permissions user, Set<String> inForce) {
 
     /** Those, and the roles that each of the user's roles was granted. */
     public Set<RoleGrant> applicableRoleGrants() {
-        return Stream.concat(
-                        ownRoleGrants().stream(),
-                        inForce.stream().flatMap(this::roleGrantsOf))
+        return Stream.concat(ownRoleGrants().stream(), inForce.stream().flatMap(this::roleGrantsOf))
                 .collect(Collectors.toSet());
     }
 
@@ -91,9 +88,7 @@ public record StandardListings(Permissions user, Set<String> inForce) {
     }
 
     private Stream<RoleGrant> roleGrantsOf(String member) {
-        return user.rolesGrantedTo(member).stream().filter(inForce::contains)
-
-    .map(role -> roleGrant(member, role));
+        return user.rolesGrantedTo(member).stream().filter(inForce::contains).map(role -> roleGrant(member, role));
     }
 
     private RoleGrant roleGrant(String member, String role) {

@@ -1,7 +1,5 @@
 package dev.weft.sql.tables.access;
 
-import io.trino.spi.security.AccessDeniedException;
-import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import static dev.weft.sql.tables.access.Permissions.require;
 import static dev.weft.sql.tables.accounts.Privilege.CREATE;
 import static dev.weft.sql.tables.accounts.Privilege.DELETE;
@@ -19,6 +17,7 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditTable;
 import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.Tables;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.training.model.Models;
 import io.trino.spi.connector.ColumnSchema;
 import io.trino.spi.connector.ConnectorAccessControl;
@@ -26,6 +25,7 @@ import io.trino.spi.connector.ConnectorSecurityContext;
 import io.trino.spi.connector.SchemaRoutineName;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.function.SchemaFunctionName;
+import io.trino.spi.security.AccessDeniedException;
 import io.trino.spi.security.ViewExpression;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,12 +119,15 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     /** Whether this is inside a view whose owner has rights that the statement's sender lacks. */
     private boolean lendsToSender(ConnectorSecurityContext context) {
-        return !access.permissions(StatementScope.of(context.getTransactionHandle())).ownsAs(context.getIdentity().getUser());
+        return !access.permissions(StatementScope.of(context.getTransactionHandle()))
+                .ownsAs(context.getIdentity().getUser());
     }
 
     /** Whether those columns would have values of the source, if the table were a model's. */
     private static boolean showsSource(SchemaTableName table, Set<String> columns) {
-        return table.getTableName().equals(BATCHES) || ABOUT_THE_INPUTS.contains(table.getTableName()) || columns.contains(KEY_COLUMN);
+        return table.getTableName().equals(BATCHES)
+                || ABOUT_THE_INPUTS.contains(table.getTableName())
+                || columns.contains(KEY_COLUMN);
     }
 
     private static void requireShareable(Permissions lender, SchemaTableName table, boolean showsSource) {
@@ -158,7 +161,8 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     public Map<ColumnSchema, ViewExpression> getColumnMasks(
             ConnectorSecurityContext context, SchemaTableName table, List<ColumnSchema> columns) {
         if (!table.getTableName().equals("versions")
-                || needsNoRight(context, table) || showsSourceToSender(context, table)) {
+                || needsNoRight(context, table)
+                || showsSourceToSender(context, table)) {
             return Map.of();
         }
         return columns.stream()
@@ -376,9 +380,12 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     public void checkCanExecuteProcedure(ConnectorSecurityContext context, SchemaRoutineName procedure) {}
 
     /** Refuses to describe a table or a view that the user may not see. Trino asks the guard only after it has looked at versions and columns. */
-    public static Optional<AccessDeniedException> objection(Access access, String user, ConnectorScope scope, SchemaTableName table) {
+    public static Optional<AccessDeniedException> objection(
+            Access access, String user, ConnectorScope scope, SchemaTableName table) {
         // No user sees the errors of the system's other queries.
-        if (!access.enforced() || (scope.isInternal() && !scope.isQueryOfAModel()) || needsNoRight(user, scope, table)) {
+        if (!access.enforced()
+                || (scope.isInternal() && !scope.isQueryOfAModel())
+                || needsNoRight(user, scope, table)) {
             return Optional.empty();
         }
         Permissions permissions = access.permissions(user, scope);
@@ -443,7 +450,8 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
     private boolean showsSourceToSender(ConnectorSecurityContext context, SchemaTableName table) {
         Permissions permissions = permissions(context);
         return Models.find(permissions.snapshot(), table.getSchemaName())
-                .map(model -> permissions.seesSourceOf(model) && (!lendsToSender(context) || permissions.mayShareSourceOf(model)))
+                .map(model -> permissions.seesSourceOf(model)
+                        && (!lendsToSender(context) || permissions.mayShareSourceOf(model)))
                 .orElse(true);
     }
 

@@ -24,7 +24,7 @@ public record Account(
         Set<String> roles,
         String id,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean successor,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) int handovers) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int handovers) {
     /** In the place of an id, for a login that has no account because no password is asked. */
     public static final String NO_ID = "";
 
@@ -56,7 +56,9 @@ public record Account(
                 kind,
                 Optional.empty(),
                 Set.of(),
-                UUID.randomUUID().toString(), false, 0);
+                UUID.randomUUID().toString(),
+                false,
+                0);
     }
 
     static Account builtIn(String name, Kind kind) {

@@ -1,6 +1,5 @@
 package dev.weft.sql.tables.accounts;
 
-import io.trino.spi.security.AccessDeniedException;
 import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
 import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 import static io.trino.spi.StandardErrorCode.NOT_FOUND;
@@ -13,6 +12,7 @@ import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.tables.accounts.Account.Kind;
 import io.trino.spi.TrinoException;
+import io.trino.spi.security.AccessDeniedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -139,8 +139,11 @@ public final class Accounts {
     public static void requireNoNamesake(Transaction.Builder change, String login, Snapshot seen) {
         String name = userOf(login);
         change.requireUnchanged(PREFIX + name);
-        if (find(change.snapshot(), name).filter(account -> !account.isMeantBy(idOf(seen, name))).isPresent()) {
-            throw new AccessDeniedException("The account '%s' was dropped meanwhile; nothing was changed".formatted(name));
+        if (find(change.snapshot(), name)
+                .filter(account -> !account.isMeantBy(idOf(seen, name)))
+                .isPresent()) {
+            throw new AccessDeniedException(
+                    "The account '%s' was dropped meanwhile; nothing was changed".formatted(name));
         }
     }
 
@@ -151,7 +154,8 @@ public final class Accounts {
     /** Whether nothing that an account owned has passed to another between two snapshots. */
     public static boolean hasKeptAll(Snapshot then, Snapshot now, String login) {
         return find(then, userOf(login))
-                .flatMap(was -> find(now, was.name()).filter(is -> is.id().equals(was.id()) && is.handovers() == was.handovers()))
+                .flatMap(was -> find(now, was.name())
+                        .filter(is -> is.id().equals(was.id()) && is.handovers() == was.handovers()))
                 .isPresent();
     }
 

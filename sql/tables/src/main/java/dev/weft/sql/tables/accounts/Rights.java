@@ -1,13 +1,13 @@
 package dev.weft.sql.tables.accounts;
 
-import dev.weft.training.model.Models;
-import com.google.common.collect.Sets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.training.model.Models;
 import dev.weft.training.source.SourceId;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
@@ -197,8 +197,7 @@ public record Rights(
     }
 
     /** Does as {@link #claim} does, except that a replaced object counts as a new one, which only its grants pass on to. */
-    public static void claimAfresh(
-            Transaction.Builder change, String object, String maker, Snapshot seen) {
+    public static void claimAfresh(Transaction.Builder change, String object, String maker, Snapshot seen) {
         checkNotTakenMeanwhile(change, object, maker, seen);
         Rights old = of(change.snapshot(), object);
         put(change, object, fresh(maker, seen).withGrants(old.grants).withOpened(old.opened));
@@ -295,7 +294,9 @@ public record Rights(
         under(change.snapshot(), Models.PREFIX).entrySet().stream()
                 .filter(model -> model.getValue().since < 0)
                 .findFirst()
-                .ifPresent(model -> change.put(key(model.getKey()), model.getValue().namedSince(change.snapshot().revision())));
+                .ifPresent(model -> change.put(
+                        key(model.getKey()),
+                        model.getValue().namedSince(change.snapshot().revision())));
     }
 
     private Rights namedSince(long revision) {
@@ -329,7 +330,10 @@ public record Rights(
     }
 
     public static void put(Transaction.Builder change, String object, Rights rights) {
-        of(change.snapshot(), object).owner.filter(former -> !rights.isOwnedBy(former)).ifPresent(former -> Accounts.noteHandover(change, former));
+        of(change.snapshot(), object)
+                .owner
+                .filter(former -> !rights.isOwnedBy(former))
+                .ifPresent(former -> Accounts.noteHandover(change, former));
         change.requireUnchanged(key(object)).put(key(object), rights);
     }
 
@@ -349,7 +353,7 @@ public record Rights(
      */
     private static void checkNotTakenMeanwhile(Transaction.Builder change, String object, String maker, Snapshot seen) {
         Accounts.requireNoNamesake(change, maker, seen);
- Optional<String> owner = of(change.snapshot(), object).owner;
+        Optional<String> owner = of(change.snapshot(), object).owner;
         if (owner.isPresent() && !owner.get().equals(maker) && !owner.equals(of(seen, object).owner)) {
             throw new TrinoException(
                     StandardErrorCode.TRANSACTION_CONFLICT,

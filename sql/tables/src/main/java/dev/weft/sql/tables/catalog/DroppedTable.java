@@ -108,10 +108,11 @@ public record DroppedTable(
     /** Its owner, and the present or else the last owner of the schema in which it was dropped. */
     public Stream<String> managers(Snapshot snapshot) {
         Optional<String> ofSchema = (isSchemaStillThere(snapshot)
-                        ? Rights.of(snapshot, Tables.schemaKey(name.getSchemaName())).owner()
+                        ? Rights.of(snapshot, Tables.schemaKey(name.getSchemaName()))
+                                .owner()
                         : schemaOwner)
 
-    // A whole restore replaces the users, and leaves earlier drops without rights.
+                // A whole restore replaces the users, and leaves earlier drops without rights.
                 .filter(_ -> snapshot.get(Rights.key(key)).isPresent());
         return Stream.concat(owner(snapshot).stream(), ofSchema.stream());
     }

@@ -63,10 +63,13 @@ public final class TableCommitter {
         this.manifestTree = manifestTree;
     }
 
-    /** Applies a rule exactly once, or fails saying whether it may have been applied. Returns the snapshot to which it was. */ public Snapshot apply(Consumer<Transaction.Builder> rule) { return apply(Deadline.after(PATIENCE), rule);
+    /** Applies a rule exactly once, or fails saying whether it may have been applied. Returns the snapshot to which it was. */
+    public Snapshot apply(Consumer<Transaction.Builder> rule) {
+        return apply(Deadline.after(PATIENCE), rule);
     }
 
-    private Snapshot apply(Deadline deadline, Consumer<Transaction.Builder> rule) { return patiently(
+    private Snapshot apply(Deadline deadline, Consumer<Transaction.Builder> rule) {
+        return patiently(
                 deadline,
                 () -> catalog.update(snapshot -> {
                     Transaction.Builder change = Transaction.on(snapshot);

@@ -10,14 +10,12 @@ import io.trino.dispatcher.DispatchQuery;
 import io.trino.execution.QueryState;
 import io.trino.spi.TrinoException;
 import io.trino.spi.resourcegroups.QueryType;
-import io.trino.spi.security.Identity;
 import io.trino.transaction.TransactionId;
 import io.trino.transaction.TransactionManager;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Limits the transactions that clients have started. One outlives its statements, and so escapes their limits. */
@@ -27,7 +25,6 @@ public final class OpenTransactions {
 
     private final TransactionManager transactions;
     private final Map<TransactionId, String> users = new HashMap<>();
-    
 
     @Inject
     OpenTransactions(TransactionManager transactions) {
@@ -49,7 +46,7 @@ public final class OpenTransactions {
     /** Throws unless the user may start another. Those that are being started at the same time are not yet counted. */
     synchronized void requireRoom(String user) {
         users.keySet().removeIf(id -> !transactions.transactionExists(id));
-        
+
         if (Collections.frequency(users.values(), user) >= OPEN_EACH_MAX
                 || (users.size() >= OPEN_MAX && !user.equals(Accounts.ADMIN))) {
             throw new TrinoException(
@@ -80,5 +77,4 @@ public final class OpenTransactions {
     private synchronized void add(TransactionId id, String starter) {
         users.put(id, starter);
     }
-
-    }
+}

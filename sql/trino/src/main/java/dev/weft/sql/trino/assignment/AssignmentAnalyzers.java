@@ -1,7 +1,5 @@
 package dev.weft.sql.trino.assignment;
 
-import dev.weft.sql.trino.view.ViewConstants;
-import dev.weft.sql.trino.internal.SessionRoles;
 import static io.trino.spi.StandardErrorCode.INVALID_VIEW;
 import static io.trino.spi.StandardErrorCode.VIEW_IS_STALE;
 
@@ -11,7 +9,9 @@ import dev.weft.sql.spi.function.LastingTypes;
 import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.trino.admission.Bypass;
 import dev.weft.sql.trino.admission.LongStatements;
+import dev.weft.sql.trino.internal.SessionRoles;
 import dev.weft.sql.trino.reflect.PrivateField;
+import dev.weft.sql.trino.view.ViewConstants;
 import io.opentelemetry.api.trace.Tracer;
 import io.trino.Session;
 import io.trino.spi.ErrorCode;
@@ -71,7 +71,8 @@ public final class AssignmentAnalyzers extends InterceptingAnalyzerFactory {
             Tracer tracer,
             TypeManager types,
             Provider<LongStatements> memory,
-            Provider<Bypass> bypass, SessionRoles roles) {
+            Provider<Bypass> bypass,
+            SessionRoles roles) {
         super(statementAnalyzers, rewrite, tracer);
         this.memory = memory;
         this.bypass = bypass;

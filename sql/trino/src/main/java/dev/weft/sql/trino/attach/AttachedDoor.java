@@ -1,14 +1,14 @@
 package dev.weft.sql.trino.attach;
 
-import io.trino.spi.security.AccessDeniedException;
 import dev.weft.sql.spi.query.InternalQuery;
-import io.trino.spi.connector.ConnectorSession;
-import java.util.Map;
-import dev.weft.sql.tables.connector.scope.OpenScopes;
-import dev.weft.sql.tables.attached.AttachedCatalog;
-import dev.weft.sql.tables.access.syntax.Securable;
-import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.SignIn;
+import dev.weft.sql.tables.access.syntax.Securable;
+import dev.weft.sql.tables.attached.AttachedCatalog;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.security.AccessDeniedException;
+import java.util.Map;
 
 /** Decides who gets into an attached catalog at all. */
 public record AttachedDoor(String catalog, Access access, OpenScopes scopes) {
@@ -24,8 +24,15 @@ public record AttachedDoor(String catalog, Access access, OpenScopes scopes) {
     /** Trino looks a table's version and columns up before it asks for any right. No user sees the errors of the system's own queries, but for a model's. */
     void checkLookUp(ConnectorSession session) {
         boolean unseen = session.getTraceToken().flatMap(scopes::pinsOf).isPresent()
-                && scopes.internalQueryRunBy(session.getQueryId()).filter(InternalQuery::isOfAModel).isEmpty();
-        if (access.enforced() && !unseen && !admits(session.getUser(), session.getQueryId(), session.getIdentity().getExtraCredentials())) {
+                && scopes.internalQueryRunBy(session.getQueryId())
+                        .filter(InternalQuery::isOfAModel)
+                        .isEmpty();
+        if (access.enforced()
+                && !unseen
+                && !admits(
+                        session.getUser(),
+                        session.getQueryId(),
+                        session.getIdentity().getExtraCredentials())) {
             AccessDeniedException.denyCatalogAccess(catalog);
         }
     }

@@ -2,7 +2,6 @@ package dev.weft.sql.trino.attach;
 
 import com.google.common.reflect.Reflection;
 import dev.weft.sql.spi.Overlay;
-import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Privilege;
@@ -46,14 +45,15 @@ record AttachedGuard(AttachedDoor door, boolean readOnly) implements InvocationH
             return null;
         }
         var context = (ConnectorSecurityContext) arguments[0];
- String catalog = door.catalog();
- String login = context.getIdentity().getUser();
- Permissions user = door.access().permissions(login);
+        String catalog = door.catalog();
+        String login = context.getIdentity().getUser();
+        Permissions user = door.access().permissions(login);
         if (method.getReturnType() == boolean.class) {
             return user.isAdministrator();
         }
         Privilege needed = GRANTABLE.get(check);
-        if (needed == Privilege.SELECT && door.readsWithoutRight(login, context.getQueryId().id())) {
+        if (needed == Privilege.SELECT
+                && door.readsWithoutRight(login, context.getQueryId().id())) {
             return null;
         }
         Permissions.require(

@@ -52,7 +52,7 @@ public final class LakeConnectors implements Plugin {
 
     private static final Set<String> LOOK_UPS = Set.of("getTableHandle", "getView", "getMaterializedView");
 
- private static final String PLUGIN = "dev.weft.sql.lake.LakePlugin";
+    private static final String PLUGIN = "dev.weft.sql.lake.LakePlugin";
 
     private final Access access;
     private final Credentials credentials;

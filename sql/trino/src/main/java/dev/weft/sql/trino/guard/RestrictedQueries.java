@@ -1,6 +1,5 @@
 package dev.weft.sql.trino.guard;
 
-import dev.weft.sql.tables.catalog.WeftError;
 import static io.trino.spi.StandardErrorCode.ABANDONED_QUERY;
 import static io.trino.spi.StandardErrorCode.ADMINISTRATIVELY_KILLED;
 import static io.trino.spi.StandardErrorCode.CONSTRAINT_VIOLATION;
@@ -13,6 +12,7 @@ import com.google.common.collect.MapMaker;
 import com.google.inject.Inject;
 import com.google.inject.Provider;
 import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.trino.web.QueryErrors;
 import io.trino.client.QueryError;
 import io.trino.client.QueryResults;
@@ -95,7 +95,8 @@ public final class RestrictedQueries implements ContainerResponseFilter {
     private static boolean mayQuoteRows(ErrorCode code) {
         return switch (code.getType()) {
             case USER_ERROR -> !NEVER_QUOTE_ROWS.contains(code);
-            case EXTERNAL -> Stream.of(WeftError.values()).map(WeftError::toErrorCode).noneMatch(code::equals);
+            case EXTERNAL ->
+                Stream.of(WeftError.values()).map(WeftError::toErrorCode).noneMatch(code::equals);
             case INTERNAL_ERROR -> code.equals(GENERIC_INTERNAL_ERROR.toErrorCode());
             case INSUFFICIENT_RESOURCES -> false;
         };

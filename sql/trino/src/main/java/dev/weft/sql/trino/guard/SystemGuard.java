@@ -1,13 +1,11 @@
 package dev.weft.sql.trino.guard;
 
-import dev.weft.sql.tables.connector.scope.OpenScopes;
-import dev.weft.sql.trino.attach.AttachedDoor;
 import com.google.common.collect.Sets;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.SignIn;
-import dev.weft.sql.tables.access.syntax.Securable;
-import dev.weft.sql.trino.attach.AttachedViews;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.attach.AttachedDoor;
 import io.trino.plugin.base.security.DefaultSystemAccessControl;
 import io.trino.spi.connector.CatalogSchemaRoutineName;
 import io.trino.spi.connector.CatalogSchemaTableName;
@@ -31,10 +29,10 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     private static final Set<String> OPEN_RUNTIME_TABLES = Set.of("nodes", "queries");
 
     private final Access access;
- private final OpenScopes scopes;
+    private final OpenScopes scopes;
 
- public SystemGuard(Access access, OpenScopes scopes) {
- this.scopes = scopes;
+    public SystemGuard(Access access, OpenScopes scopes) {
+        this.scopes = scopes;
         this.access = access;
     }
 
@@ -62,7 +60,8 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     public boolean canAccessCatalog(SystemSecurityContext context, String catalog) {
         Identity user = context.getIdentity();
         return OPEN_CATALOGS.contains(catalog)
-                || new AttachedDoor(catalog, access, scopes).admits(user.getUser(), context.getQueryId().id(), user.getExtraCredentials());
+                || new AttachedDoor(catalog, access, scopes)
+                        .admits(user.getUser(), context.getQueryId().id(), user.getExtraCredentials());
     }
 
     @Override

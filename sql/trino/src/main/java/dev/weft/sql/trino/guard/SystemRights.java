@@ -62,6 +62,7 @@ public final class SystemRights extends DisabledSystemSecurityMetadata {
 
     private StandardListings listings(Session session) {
         SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
-        return new StandardListings(access.permissions(session.getUser()), session.getIdentity().getGroups());
+        return new StandardListings(
+                access.permissions(session.getUser()), session.getIdentity().getGroups());
     }
 }

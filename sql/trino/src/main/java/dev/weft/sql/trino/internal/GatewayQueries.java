@@ -1,6 +1,5 @@
 package dev.weft.sql.trino.internal;
 
-import io.trino.spi.QueryId;
 import static io.trino.spi.StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
@@ -57,6 +56,7 @@ import io.trino.security.AllowAllAccessControl;
 import io.trino.server.SessionContext;
 import io.trino.server.SessionSupplier;
 import io.trino.spi.Page;
+import io.trino.spi.QueryId;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.BlockEncodingSerde;
@@ -378,7 +378,10 @@ public final class GatewayQueries implements InternalQueries {
 
     @Override
     public Optional<String> senderOf(String queryId) {
-        return dispatcher.getQueryTracker().tryGetQuery(new QueryId(queryId)).flatMap(query -> query.getSession().getRemoteUserAddress());
+        return dispatcher
+                .getQueryTracker()
+                .tryGetQuery(new QueryId(queryId))
+                .flatMap(query -> query.getSession().getRemoteUserAddress());
     }
 
     @Override

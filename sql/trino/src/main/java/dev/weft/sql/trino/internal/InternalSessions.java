@@ -14,8 +14,6 @@ import io.trino.server.QuerySessionSupplier;
 import io.trino.server.SessionContext;
 import io.trino.server.SessionSupplier;
 import io.trino.spi.QueryId;
-import io.trino.spi.security.Identity;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,12 +34,12 @@ public record InternalSessions(
         Session bare = ordinary.createSession(id, span, context);
         Optional<InternalQuery> internal = scopes.internalQuery(context.getTraceToken(), bare.getUser());
         internal.flatMap(_ -> context.getTraceToken()).ifPresent(token -> scopes.noteRun(token, id.id()));
- context.getTransactionId().ifPresent(transaction -> transactions.requireOwn(transaction, bare.getUser()));
+        context.getTransactionId().ifPresent(transaction -> transactions.requireOwn(transaction, bare.getUser()));
         Session session = Session.builder(bare)
                 .setIdentity(SessionRoles.with(bare.getIdentity(), Set.copyOf(rolesOf(bare.getUser(), internal))))
                 .build();
 
-    return internal.map(query -> QueryOrigin.ofSystem(session)
+        return internal.map(query -> QueryOrigin.ofSystem(session)
                         .setStart(query.settings().start())
                         .build())
                 .orElseGet(() -> QueryOrigin.ofClient(onUsualNodes(session), admission.isWithinShare(id)));

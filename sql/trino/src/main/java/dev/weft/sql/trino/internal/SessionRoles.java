@@ -1,26 +1,26 @@
 package dev.weft.sql.trino.internal;
 
+import com.google.inject.Inject;
+import dev.weft.cluster.ClusterNode;
+import dev.weft.sql.spi.query.FrozenTables;
+import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.connector.WeftConnector;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.sql.trino.admission.QueryOrigin;
+import dev.weft.sql.trino.reflect.PrivateField;
+import io.trino.Session;
+import io.trino.connector.CatalogHandle;
+import io.trino.metadata.Metadata;
+import io.trino.spi.security.Identity;
+import io.trino.sql.analyzer.Analysis;
+import io.trino.sql.tree.FunctionCall;
+import io.trino.sql.tree.Node;
+import io.trino.sql.tree.ShowRoleGrants;
+import io.trino.sql.tree.Statement;
+import io.trino.sql.util.AstUtils;
+import io.trino.transaction.TransactionManager;
 import java.util.HashSet;
 import java.util.Set;
-import io.trino.transaction.TransactionManager;
-import io.trino.sql.util.AstUtils;
-import io.trino.sql.tree.Statement;
-import io.trino.sql.tree.ShowRoleGrants;
-import io.trino.sql.tree.Node;
-import io.trino.sql.tree.FunctionCall;
-import io.trino.sql.analyzer.Analysis;
-import io.trino.spi.security.Identity;
-import io.trino.metadata.Metadata;
-import io.trino.connector.CatalogHandle;
-import io.trino.Session;
-import dev.weft.sql.trino.reflect.PrivateField;
-import dev.weft.sql.trino.admission.QueryOrigin;
-import dev.weft.sql.tables.connector.scope.ConnectorScope;
-import dev.weft.sql.tables.connector.WeftConnector;
-import dev.weft.sql.tables.accounts.Accounts;
-import dev.weft.sql.spi.query.FrozenTables;
-import dev.weft.cluster.ClusterNode;
-import com.google.inject.Inject;
 
 /**
  * Gives a client's statement that asks for its roles those of its own snapshot. Its session is made before that snapshot is taken, and from what
@@ -52,7 +52,8 @@ public final class SessionRoles {
         if (QueryOrigin.isSystem(session) || !asksForRoles(statement, analysis)) {
             return false;
         }
-        CatalogHandle catalog = metadata.getCatalogHandle(session, WeftConnector.NAME).orElseThrow();
+        CatalogHandle catalog =
+                metadata.getCatalogHandle(session, WeftConnector.NAME).orElseThrow();
         var scope = (ConnectorScope) transactions.getConnectorTransaction(session.getRequiredTransactionId(), catalog);
         Set<String> roles = new HashSet<>(Accounts.rolesOf(scope.snapshot(), session.getUser()));
         if (scope.spansStatements()) {
@@ -67,9 +68,11 @@ public final class SessionRoles {
 
     /** A constant, such as a table function's argument, is computed apart, and so only the statement's text shows it. */
     private static boolean asksForRoles(Statement statement, Analysis analysis) {
-        return analysis.getRoutines().stream().anyMatch(routine -> routine.getRoutine().equals(FrozenTables.ROLES_FUNCTION))
+        return analysis.getRoutines().stream()
+                        .anyMatch(routine -> routine.getRoutine().equals(FrozenTables.ROLES_FUNCTION))
                 || analysis.getReferencedTables().stream()
-                        .anyMatch(table -> table.getSchema().equals("information_schema") && LISTS.contains(table.getTable()))
+                        .anyMatch(table ->
+                                table.getSchema().equals("information_schema") && LISTS.contains(table.getTable()))
                 || AstUtils.preOrder(statement).anyMatch(part -> part instanceof ShowRoleGrants || callsForRoles(part));
     }
 

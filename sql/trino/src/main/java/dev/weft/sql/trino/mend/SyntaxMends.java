@@ -1,15 +1,15 @@
 package dev.weft.sql.trino.mend;
 
-import io.trino.spi.type.Type;
-import io.trino.Session;
-import dev.weft.sql.trino.view.ViewConstants;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
+import dev.weft.sql.trino.view.ViewConstants;
+import io.trino.Session;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.type.Type;
 import io.trino.sql.ExpressionFormatter;
 import io.trino.sql.analyzer.Analysis;
 import io.trino.sql.analyzer.FieldId;
@@ -254,12 +254,18 @@ public final class SyntaxMends {
     }
 
     @Fault(
-            is = "A lambda in a table function's argument, a property or a table's version gets an internal error. In a view, `current_user` is there the owner", cure = "Both are refused",
+            is =
+                    "A lambda in a table function's argument, a property or a table's version gets an internal error. In a view, `current_user` is there the owner",
+            cure = "Both are refused",
             test = "unusual")
     @Mend("sql/analyzer/ConstantEvaluator.evaluateConstant")
     public static Object refuseLambdaInConstant(
             MethodHandle original,
-            Expression constant, Type type, Object parameters, Object planner, Session session,
+            Expression constant,
+            Type type,
+            Object parameters,
+            Object planner,
+            Session session,
             Object access)
             throws Throwable {
         if (AstUtils.preOrder(constant).anyMatch(LambdaExpression.class::isInstance)) {
@@ -269,6 +275,6 @@ public final class SyntaxMends {
                     "Constant expression cannot contain a lambda; write its value");
         }
         ViewConstants.check(constant, type, session);
- return original.invoke(constant, type, parameters, planner, session, access);
+        return original.invoke(constant, type, parameters, planner, session, access);
     }
 }

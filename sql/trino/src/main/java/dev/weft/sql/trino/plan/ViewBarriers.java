@@ -24,7 +24,6 @@ import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.SymbolsExtractor;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
 import io.trino.sql.planner.optimizations.PlanOptimizer.Context;
-import io.trino.sql.planner.plan.AggregationNode;
 import io.trino.sql.planner.plan.Assignments;
 import io.trino.sql.planner.plan.ExplainAnalyzeNode;
 import io.trino.sql.planner.plan.FilterNode;
@@ -33,7 +32,6 @@ import io.trino.sql.planner.plan.PlanNodeId;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.TableFunctionNode;
 import io.trino.sql.planner.plan.TableScanNode;
-import io.trino.sql.planner.plan.WindowNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -146,7 +144,9 @@ public final class ViewBarriers {
 
     /** Whether the view could fail on a hidden row, and quote that row in its error. */
     private static boolean canFail(PlanNode view) {
-        return searchFrom(view).where(node -> !Leakproof.isSafeBesidesExpressions(node)).matches()
+        return searchFrom(view)
+                        .where(node -> !Leakproof.isSafeBesidesExpressions(node))
+                        .matches()
                 || !ExpressionExtractor.extractExpressions(view).stream().allMatch(Leakproof::test);
     }
 

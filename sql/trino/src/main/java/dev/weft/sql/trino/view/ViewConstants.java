@@ -1,20 +1,21 @@
 package dev.weft.sql.trino.view;
 
-import java.util.function.Supplier;
-import java.util.Optional;
-import io.trino.sql.util.AstUtils;
-import io.trino.sql.tree.Literal;
-import io.trino.sql.tree.Expression;
-import io.trino.sql.tree.CurrentUser;
-import io.trino.sql.tree.CreateView;
-import io.trino.sql.analyzer.Analysis;
-import io.trino.spi.type.VarcharType;
-import io.trino.spi.type.Type;
-import io.trino.spi.StandardErrorCode;
-import io.trino.Session;
-import dev.weft.sql.trino.internal.SessionRoles;
-import dev.weft.sql.tables.access.Permissions;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
+
+import dev.weft.sql.tables.access.Permissions;
+import dev.weft.sql.trino.internal.SessionRoles;
+import io.trino.Session;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.VarcharType;
+import io.trino.sql.analyzer.Analysis;
+import io.trino.sql.tree.CreateView;
+import io.trino.sql.tree.CurrentUser;
+import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.Literal;
+import io.trino.sql.util.AstUtils;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The rules for what is computed while a view is analysed, such as a function's argument or a table's version. Such a value can decide which objects
@@ -34,8 +35,11 @@ public final class ViewConstants {
 
     public static void check(Expression constant, Type type, Session session) {
         // Every user has the role public. Only the session that Trino makes for a view's owner has none.
-        boolean runsAsOwner = CREATING.isBound() || session.getIdentity().getGroups().isEmpty();
-        if (runsAsOwner && AstUtils.preOrder(constant).anyMatch(part -> part instanceof CurrentUser || SessionRoles.callsForRoles(part))) {
+        boolean runsAsOwner =
+                CREATING.isBound() || session.getIdentity().getGroups().isEmpty();
+        if (runsAsOwner
+                && AstUtils.preOrder(constant)
+                        .anyMatch(part -> part instanceof CurrentUser || SessionRoles.callsForRoles(part))) {
             throw semanticException(
                     StandardErrorCode.NOT_SUPPORTED,
                     constant,

@@ -1,6 +1,5 @@
 package dev.weft.sql.trino.guard;
 
-import dev.weft.sql.tables.connector.scope.OpenScopes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import dev.weft.sql.tables.access.Logins;
 import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.tables.access.TableGuard;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.QueryId;
 import io.trino.spi.TrinoException;

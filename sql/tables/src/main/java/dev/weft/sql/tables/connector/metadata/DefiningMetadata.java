@@ -1,15 +1,15 @@
 package dev.weft.sql.tables.connector.metadata;
 
-import dev.weft.sql.tables.access.syntax.Securable;
-import dev.weft.cluster.catalog.Snapshot;
 import static io.trino.spi.StandardErrorCode.ALREADY_EXISTS;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
 
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.RightsMetadata;
+import dev.weft.sql.tables.access.syntax.Securable;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.Rights;
@@ -52,7 +52,6 @@ import java.util.function.UnaryOperator;
 /** The statements that create, alter and drop schemas, tables and views, and write no rows. Each ends in one commit. */
 abstract class DefiningMetadata extends SightedMetadata implements RightsMetadata {
     final TableCommitter committer;
-    
 
     DefiningMetadata(
             ConnectorScope scope,
@@ -63,7 +62,6 @@ abstract class DefiningMetadata extends SightedMetadata implements RightsMetadat
             Access access) {
         super(scope, nameResolver, definitions, manifestTree, access);
         this.committer = committer;
-        
     }
 
     @Override
@@ -119,15 +117,21 @@ abstract class DefiningMetadata extends SightedMetadata implements RightsMetadat
         if (view.getOriginalSql().toLowerCase(Locale.ROOT).contains(Command.ROUTINE)) {
             throw new TrinoException(NOT_SUPPORTED, "A view cannot call " + Command.ROUTINE);
         }
-        Snapshot before = committer.apply(change -> { Accounts.requireNoNamesake(change, session.getUser(), scope.snapshot());
- String owner = Rights.nextOwner(change.snapshot(), Tables.key(name), session.getUser());
+        Snapshot before = committer.apply(change -> {
+            Accounts.requireNoNamesake(change, session.getUser(), scope.snapshot());
+            String owner = Rights.nextOwner(change.snapshot(), Tables.key(name), session.getUser());
             TableRules.createView(
                     change,
                     name,
                     Relation.View.of(view).withDefiner(view.getOwner().map(_ -> owner)),
                     replace);
-            Rights.claim(change, Tables.key(name), owner, scope.snapshot(), /* passesToMaker= */ true); });
- access.recordReplacement(session, new Securable.Table(name), before, Rights.nextOwner(before, Tables.key(name), session.getUser()));
+            Rights.claim(change, Tables.key(name), owner, scope.snapshot(), /* passesToMaker= */ true);
+        });
+        access.recordReplacement(
+                session,
+                new Securable.Table(name),
+                before,
+                Rights.nextOwner(before, Tables.key(name), session.getUser()));
     }
 
     /** Makes the user the owner of the table that a transaction creates. */

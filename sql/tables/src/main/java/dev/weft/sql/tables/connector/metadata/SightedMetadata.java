@@ -1,23 +1,23 @@
 package dev.weft.sql.tables.connector.metadata;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import io.trino.spi.type.BooleanType;
-import io.trino.spi.security.AccessDeniedException;
-import io.trino.spi.connector.SchemaTableName;
-import io.trino.spi.connector.ConnectorViewDefinition;
-import io.trino.spi.connector.ConnectorTableVersion;
-import io.trino.spi.connector.ConnectorTableMetadata;
-import io.trino.spi.connector.ConnectorTableHandle;
-import io.trino.spi.connector.ConnectorSession;
-import io.trino.spi.connector.ColumnHandle;
-import dev.weft.sql.tables.connector.scope.NameResolver;
-import dev.weft.sql.tables.connector.scope.ConnectorScope;
-import dev.weft.sql.tables.catalog.manifest.ManifestTree;
-import dev.weft.sql.tables.access.TableGuard;
-import dev.weft.sql.tables.access.Access;
 import com.google.common.collect.MapMaker;
+import dev.weft.sql.tables.access.Access;
+import dev.weft.sql.tables.access.TableGuard;
+import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.connector.scope.ConnectorScope;
+import dev.weft.sql.tables.connector.scope.NameResolver;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTableMetadata;
+import io.trino.spi.connector.ConnectorTableVersion;
+import io.trino.spi.connector.ConnectorViewDefinition;
+import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.security.AccessDeniedException;
+import io.trino.spi.type.BooleanType;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Tells a user who has no right to a table or a view only that its name is taken, whichever statement asks. */
 abstract class SightedMetadata extends ReadMetadata {
@@ -26,7 +26,8 @@ abstract class SightedMetadata extends ReadMetadata {
             "SELECT true AS closed",
             Optional.empty(),
             Optional.empty(),
-            List.of(new ConnectorViewDefinition.ViewColumn("closed", BooleanType.BOOLEAN.getTypeId(), Optional.empty())),
+            List.of(new ConnectorViewDefinition.ViewColumn(
+                    "closed", BooleanType.BOOLEAN.getTypeId(), Optional.empty())),
             Optional.empty(),
             Optional.empty(),
             /* runAsInvoker= */ true,
@@ -35,9 +36,15 @@ abstract class SightedMetadata extends ReadMetadata {
     final Access access;
 
     /** By identity, since a view's owner may get an equal handle in the same statement, which its reader's plan then uses. */
-    private final Map<ConnectorTableHandle, AccessDeniedException> closed = new MapMaker().weakKeys().makeMap();
+    private final Map<ConnectorTableHandle, AccessDeniedException> closed =
+            new MapMaker().weakKeys().makeMap();
 
-    SightedMetadata(ConnectorScope scope, NameResolver nameResolver, TableDefinitions definitions, ManifestTree manifestTree, Access access) {
+    SightedMetadata(
+            ConnectorScope scope,
+            NameResolver nameResolver,
+            TableDefinitions definitions,
+            ManifestTree manifestTree,
+            Access access) {
         super(scope, nameResolver, definitions, manifestTree);
         this.access = access;
     }
@@ -49,7 +56,10 @@ abstract class SightedMetadata extends ReadMetadata {
 
     @Override
     public ConnectorTableHandle getTableHandle(
-            ConnectorSession session, SchemaTableName name, Optional<ConnectorTableVersion> start, Optional<ConnectorTableVersion> end) {
+            ConnectorSession session,
+            SchemaTableName name,
+            Optional<ConnectorTableVersion> start,
+            Optional<ConnectorTableVersion> end) {
         Optional<AccessDeniedException> objection = objection(session, name);
         if (objection.isPresent() && end.isPresent()) {
             throw objection.get();

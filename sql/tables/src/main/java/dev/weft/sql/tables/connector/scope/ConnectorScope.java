@@ -137,8 +137,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     @Override
     public synchronized boolean isFrozenFor(String reader, String key) {
         return internal.filter(query -> query.frozen().records().containsKey(key))
-                .filter(query ->
-                        !query.rechecks(reader, key))
+                .filter(query -> !query.rechecks(reader, key))
                 .isPresent();
     }
 
@@ -189,8 +188,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
 
     @Override
     public synchronized boolean isQueryOfAModel() {
-        return internal.filter(InternalQuery::isOfAModel)
-                .isPresent();
+        return internal.filter(InternalQuery::isOfAModel).isPresent();
     }
 
     public synchronized boolean isInternal() {

@@ -22,7 +22,7 @@ public final class OpenScopes {
     private final Map<String, InternalQuery> internalQueries = new ConcurrentHashMap<>();
     private final Map<String, AttachedPins> pins = new ConcurrentHashMap<>();
     private final Map<String, String> tokensByQueryId = new ConcurrentHashMap<>();
- private final Outages outages = new Outages(Clock.SYSTEM);
+    private final Outages outages = new Outages(Clock.SYSTEM);
     private final WriteOutcomes outcomes;
 
     public OpenScopes(Store store, WriteOutcomes outcomes) {
@@ -44,7 +44,7 @@ public final class OpenScopes {
         } finally {
             internalQueries.remove(token);
             pins.remove(token);
- tokensByQueryId.values().removeIf(token::equals);
+            tokensByQueryId.values().removeIf(token::equals);
         }
     }
 
