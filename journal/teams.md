@@ -97,3 +97,5 @@ These held:
 | `SET ROLE` on 45dc9e81 | A named role failed there too, so only `NONE` is newly refused. Its documents mention neither |
 
 Races were read and not run. A handover rewrites the model's record, which a refit, a promotion, an import and the start of a job each require to be as they saw it.
+
+The mark on models, and the guess at rebuilds, were [later replaced](four-kinds-of-hole.md#who-has-read-what).

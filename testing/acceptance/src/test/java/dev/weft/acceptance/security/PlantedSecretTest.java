@@ -290,7 +290,7 @@ final class PlantedSecretTest {
     }
 
     @Test
-    void aHandoverLiftsNoMaskAndNamesNoOtherModel() {
+    void aHandoverLiftsNoMask() {
         Sql pia = creator("pia");
         Sql rex = user("rex");
         run(
@@ -299,22 +299,36 @@ final class PlantedSecretTest {
                 model("masked", "merger"),
                 "TRAIN MODEL masked FOR 1 ITERATION",
                 "ALTER MODEL masked SET AUTHORIZATION pia");
-        String scores = "SELECT * FROM TABLE(predict(model => %s, input => TABLE(" + OPEN_ROWS.replace("%", "%%")
-                + "), version => 1))";
-        String byDate = "IF(year(current_date) > 2000, 'masked', 'closed')";
         run(
                 pia,
                 "CREATE VIEW nights AS SELECT source_snapshots FROM masked.versions",
                 "CREATE VIEW numbers AS SELECT version FROM masked.versions",
-                "CREATE VIEW named AS " + scores.formatted("'masked'"),
-                "CREATE VIEW computed AS " + scores.formatted(byDate));
-        Stream.of("nights", "numbers", "named", "computed")
-                .forEach(view -> pia.run("GRANT SELECT ON %s TO rex".formatted(view)));
-        rex.run("TABLE computed");
+                "GRANT SELECT ON nights TO rex",
+                "GRANT SELECT ON numbers TO rex");
+        assertThat(rex.column("TABLE nights")).containsOnlyNulls();
         admin.run("DROP USER pia REASSIGN OWNED TO admin");
 
-        denied(rex, "TABLE nights", "TABLE computed");
-        run(rex, "TABLE numbers", "TABLE named");
+        denied(rex, "TABLE nights");
+        rex.run("TABLE numbers");
+    }
+
+    @Test
+    void aHandoverKeepsNoGrantOnAViewThatComputesAModelsName() {
+        Sql quin = creator("quin");
+        Sql ray = user("ray");
+        run(quin, "CREATE TABLE quins AS " + OPEN_ROWS, model("own", "quins"), "TRAIN MODEL own FOR 1 ITERATION");
+        String scores = "SELECT * FROM TABLE(predict(model => %s, input => TABLE(quins), version => 1))";
+        run(
+                quin,
+                "CREATE VIEW named AS " + scores.formatted("'own'"),
+                "CREATE VIEW computed AS " + scores.formatted("IF(year(current_date) < 3000, 'own', 'closed')"),
+                "GRANT SELECT ON named TO ray",
+                "GRANT SELECT ON computed TO ray");
+        ray.run("TABLE computed");
+        admin.run("DROP USER quin REASSIGN OWNED TO admin");
+
+        denied(ray, "TABLE computed");
+        ray.run("TABLE named");
     }
 
     @Test
