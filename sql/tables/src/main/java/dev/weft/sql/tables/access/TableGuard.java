@@ -17,7 +17,6 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.audit.AuditTable;
 import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.Tables;
-import dev.weft.sql.tables.connector.scope.ConnectorScope;
 import dev.weft.training.model.Models;
 import io.trino.spi.connector.ColumnSchema;
 import io.trino.spi.connector.ConnectorAccessControl;
@@ -381,11 +380,10 @@ public record TableGuard(Access access) implements ConnectorAccessControl {
 
     /** Refuses to describe a table or a view that the user may not see. Trino asks the guard only after it has looked at versions and columns. */
     public static Optional<AccessDeniedException> objection(
-            Access access, String user, ConnectorScope scope, SchemaTableName table) {
-        // No user sees the errors of the system's other queries.
-        if (!access.enforced()
-                || (scope.isInternal() && !scope.isQueryOfAModel())
-                || needsNoRight(user, scope, table)) {
+            Access access, String user, StatementScope scope, SchemaTableName table) {
+
+        if (!access.enforced() || needsNoRight(user, scope, table)) {
+
             return Optional.empty();
         }
         Permissions permissions = access.permissions(user, scope);

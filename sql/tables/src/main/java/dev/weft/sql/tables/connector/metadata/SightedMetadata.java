@@ -82,7 +82,10 @@ abstract class SightedMetadata extends ReadMetadata {
     }
 
     private Optional<AccessDeniedException> objection(ConnectorSession session, SchemaTableName name) {
-        return TableGuard.objection(access, session.getUser(), scope, name);
+        // No user sees the errors of the system's own queries, but for a model's.
+        return scope.isInternal() && !scope.isQueryOfAModel()
+                ? Optional.empty()
+                : TableGuard.objection(access, session.getUser(), scope, name);
     }
 
     private ConnectorTableHandle unlessClosed(ConnectorTableHandle table) {
