@@ -13,4 +13,6 @@
 
 **Fix.** `job_id` is NULL while this cluster has a job of that id which cannot have made the version. Clearing it in the restore would have lost it also where it misleads nobody, and left models that are already restored as they were.
 
-**Cost.** A job of the same id on an earlier model of the same name is still taken for the maker.
+**Later.** Up to bcc05fe3, a job of the same id on an earlier model of the same name was still taken for the maker. A job now records its model's id.
+
+**Cost.** A job of an earlier format has none, and counts only if the version was committed in its time.

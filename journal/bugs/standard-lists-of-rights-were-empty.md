@@ -13,4 +13,4 @@
 
 **Fix.** `StandardListings` answers them from the rows of `SHOW GRANTS`, in each of the three places where Trino asks: our connector, an attached catalog's, and outside any catalog.
 
-**Left.** Trino asks no connector for `system.metadata.tables_authorization` and its two kin, so they stay empty. Its JDBC driver refuses `getTablePrivileges` by itself.
+**Left.** Trino asks no connector for `system.metadata.tables_authorization` and its two kin, so they are refused, with the advice to use `SHOW GRANTS`. They were empty up to bcc05fe3. Its JDBC driver refuses `getTablePrivileges` by itself.

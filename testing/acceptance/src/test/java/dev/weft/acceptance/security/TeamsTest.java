@@ -143,6 +143,8 @@ final class TeamsTest {
         assertThat(nora.column("SHOW ROLE GRANTS")).containsExactly("north", "public");
         assertThat(nora.column("SELECT grantee || ' ' || role_name FROM information_schema.applicable_roles"))
                 .containsExactlyInAnyOrder("nora north", "nora public", "north regions");
+        Stream.of("tables", "schemas", "functions")
+                .forEach(kind -> fails(admin, "TABLE system.metadata.%s_authorization".formatted(kind), "SHOW GRANTS"));
         fails(nora, "SET ROLE NONE", "always in force");
         nora.run("SET ROLE ALL");
 

@@ -6,6 +6,7 @@ import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.FileRef;
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.model.Model;
 import dev.weft.training.version.HoldoutTrend;
 import dev.weft.training.version.TrainingRecipe;
 import dev.weft.training.version.Version;
@@ -43,11 +44,13 @@ public record Job(
      * The facts about a job that never change.
      *
      * @param startVersion the latest when the job began, or -1
+     * @param modelId empty in records of formats before 6
      * @param target empty if the job has a deadline instead
      * @param account as in its {@link TrainRequest}
      */
     public record Terms(
             String model,
+            String modelId,
             int batchSize,
             long startVersion,
             OptionalLong target,
@@ -60,6 +63,7 @@ public record Job(
             String queryId,
             Instant startedAt) {
         public Terms {
+            modelId = Objects.requireNonNullElse(modelId, "");
             account = Objects.requireNonNullElse(account, "");
         }
     }
@@ -84,12 +88,12 @@ public record Job(
 
     /**
      * Whether this can be the job that a version names. A version from another cluster's backup names a job of that cluster, whose id
-     * any job here may have. A model that was restored under another name has the versions of this job, from its time.
+     * any job here may have. A model that was restored by itself has another id, and the versions of this job, from its time.
      */
-    public boolean mayHaveMade(String model, Version version) {
+    public boolean mayHaveMade(Model model, Version version) {
         boolean inItsTime = !version.committedAt().isBefore(terms.startedAt)
                 && ending.filter(end -> version.committedAt().isAfter(end.at)).isEmpty();
-        return inItsTime || (terms.model.equals(model) && terms.startVersion < version.number());
+        return inItsTime || (terms.modelId.equals(model.id()) && terms.startVersion < version.number());
     }
 
     public boolean trainsTrial() {

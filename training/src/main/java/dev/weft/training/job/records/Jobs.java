@@ -72,6 +72,7 @@ public final class Jobs {
                 : Optional.empty();
         Job.Terms terms = new Job.Terms(
                 model.name(),
+                model.id(),
                 model.options().batchSize(),
                 start,
                 target,
@@ -291,7 +292,7 @@ public final class Jobs {
         return Optional.of(version.job())
                 .filter(id -> id != Version.NO_JOB
                         && find(snapshot, id)
-                                .filter(job -> !job.mayHaveMade(model.name(), version))
+                                .filter(job -> !job.mayHaveMade(model, version))
                                 .isEmpty());
     }
 

@@ -192,6 +192,7 @@ public final class Searches {
         long start = Versions.latestNumber(snapshot, model);
         var terms = new Job.Terms(
                 whole.model(),
+                whole.modelId(),
                 model.options().batchSize(),
                 start,
                 target,

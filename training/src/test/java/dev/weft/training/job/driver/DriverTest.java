@@ -23,7 +23,19 @@ final class DriverTest {
     @Test
     void aDriverThatFailsHalfWayThroughAnEventMakesWayForANewOne() {
         var terms = new Job.Terms(
-                "m", 1, -1, OptionalLong.of(10), Optional.empty(), 0, 0, false, "ada", "", "query", Instant.EPOCH);
+                "m",
+                "id",
+                1,
+                -1,
+                OptionalLong.of(10),
+                Optional.empty(),
+                0,
+                0,
+                false,
+                "ada",
+                "",
+                "query",
+                Instant.EPOCH);
         Job job = new Job(
                 1,
                 terms,

@@ -577,6 +577,7 @@ final class RebalancingTest {
     private static Job jobOn(int nodes) {
         var terms = new Job.Terms(
                 "m",
+                "id",
                 4096,
                 -1,
                 OptionalLong.of(1000),

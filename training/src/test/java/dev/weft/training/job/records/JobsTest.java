@@ -100,6 +100,8 @@ final class JobsTest {
         Version meanwhile = new Version(5, started.plusSeconds(1), "bits", 2, 4, Optional.empty(), run.job(), file(1));
 
         assertThat(Jobs.idOfMaker(now(), restored, earlier)).isEmpty();
+        Model namesake = new Model(MODEL.name(), "other", Instant.EPOCH, MODEL.definition(), MODEL.inputs());
+        assertThat(Jobs.idOfMaker(now(), namesake, earlier)).isEmpty();
         assertThat(Jobs.idOfMaker(now(), restored, meanwhile)).contains(run.job());
         assertThat(Jobs.idOfMaker(now(), MODEL, earlier))
                 .as("with a slow clock")

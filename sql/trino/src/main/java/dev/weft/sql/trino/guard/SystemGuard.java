@@ -7,6 +7,8 @@ import dev.weft.sql.tables.access.SignIn;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.attach.AttachedDoor;
 import io.trino.plugin.base.security.DefaultSystemAccessControl;
+import io.trino.spi.StandardErrorCode;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.CatalogSchemaRoutineName;
 import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.connector.SchemaTableName;
@@ -73,6 +75,11 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     public void checkCanSelectFromColumns(
             SystemSecurityContext context, CatalogSchemaTableName table, Optional<String> branch, Set<String> columns) {
         SchemaTableName name = table.getSchemaTableName();
+        if (table.getCatalogName().equals("system") && name.getTableName().endsWith("_authorization")) {
+            // Trino asks no connector for their rows, so they would be empty.
+            throw new TrinoException(
+                    StandardErrorCode.NOT_SUPPORTED, "%s is not kept; SHOW GRANTS lists the owners".formatted(table));
+        }
         if (!table.getCatalogName().equals("system") || !name.getSchemaName().equals("runtime")) {
             return;
         }
