@@ -71,7 +71,8 @@ final class NetworkNode implements ClusterNode {
             parts.register(identity::close);
             disk = new DiskMonitor(settings.directory());
             parts.register(disk::close);
-            handshake = new Handshake(settings.secret(), identity.nodeId(), settings.encrypt());
+            handshake =
+                    new Handshake(settings.secret(), identity.nodeId(), location.askedOfLinks(settings.encryption()));
             rpc = new SocketRpc(handshake, Address::rpcPort);
             parts.register(rpc::close);
             founding = new Founding(identity::clusterId);

@@ -3,6 +3,7 @@ package dev.weft.cluster;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.SettingsException;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Encryption;
 import dev.weft.cluster.rpc.Secret;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,10 @@ record NodeLocation(Address address, boolean gateway, InetAddress bindAddress) {
                     "A node that listens beyond loopback needs the cluster's secret; 'weft secret' makes one");
         }
         return new NodeLocation(address, asGateway.isPresent(), new InetSocketAddress(0).getAddress());
+    }
+
+    Encryption askedOfLinks(Encryption wanted) {
+        return wanted == Encryption.USUAL && bindAddress.isLoopbackAddress() ? Encryption.UNASKED : wanted;
     }
 
     InetSocketAddress listenOn(int port) {

@@ -1,6 +1,7 @@
 package dev.weft.cluster;
 
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Encryption;
 import dev.weft.cluster.rpc.Secret;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Optional;
  *     the local address from which the gateways are reached
  * @param machine by default, the host
  * @param computes false for a dedicated gateway
- * @param encrypt whether links between nodes are encrypted; the same on every node
+ * @param encryption what it asks of its links. On loopback the usual is nothing
  */
 public record NodeSettings(
         Path directory,
@@ -28,7 +29,7 @@ public record NodeSettings(
         int cores,
         long memoryBytes,
         Secret secret,
-        boolean encrypt,
+        Encryption encryption,
         JoinCondition joinCondition,
         FoundingNotice foundingNotice) {
     public static Builder builder(Path directory, List<Address> gateways, int port) {
@@ -60,7 +61,7 @@ public record NodeSettings(
         private int cores = Runtime.getRuntime().availableProcessors();
         private long memoryBytes = Runtime.getRuntime().maxMemory();
         private Secret secret = Secret.NONE;
-        private boolean encrypt;
+        private Encryption encryption = Encryption.UNASKED;
         private JoinCondition joinCondition = (_, _) -> {};
         private FoundingNotice foundingNotice = (_, _) -> () -> {};
 
@@ -108,7 +109,11 @@ public record NodeSettings(
         }
 
         public Builder encrypt(boolean encrypt) {
-            this.encrypt = encrypt;
+            return encryption(Encryption.requiredIf(encrypt));
+        }
+
+        public Builder encryption(Encryption encryption) {
+            this.encryption = encryption;
             return this;
         }
 
@@ -134,7 +139,7 @@ public record NodeSettings(
                     cores,
                     memoryBytes,
                     secret,
-                    encrypt,
+                    encryption,
                     joinCondition,
                     foundingNotice);
         }

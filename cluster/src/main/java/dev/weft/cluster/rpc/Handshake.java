@@ -2,6 +2,7 @@ package dev.weft.cluster.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,7 +10,8 @@ import java.nio.channels.SocketChannel;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Opens a link on a blocking channel: each side says who it is, and proves that it knows the cluster's secret by signing
@@ -20,10 +22,6 @@ import java.util.Optional;
 public final class Handshake {
     private static final int MAGIC = 0x57454654;
     private static final int VERSION = 8;
-    private static final byte CLEAR = 0;
-
-    /** The greeting's code for an encrypted link. The code 1 stood for the first release's own encryption. */
-    private static final byte TLS = 2;
 
     private static final int NONCE_BYTES = 16;
     private static final int ID_BYTES = 40;
@@ -38,7 +36,8 @@ public final class Handshake {
 
     private final Secret secret;
     private final String selfId;
-    private final Optional<LinkTls> tls;
+    private final Encryption encryption;
+    private final Supplier<LinkTls> tls;
     private final UnprovenConnections unproven = new UnprovenConnections();
 
     /** The other side is not who it should be. Trying again will not help. */
@@ -48,19 +47,28 @@ public final class Handshake {
         }
     }
 
-    /** Makes a handshake for links that are not encrypted. */
+    /** Makes a handshake that asks for no encryption. */
     public Handshake(Secret secret, String selfId) {
         this(secret, selfId, false);
     }
 
-    /** @param encrypt whether sessions are encrypted, on which both sides must agree */
-    public Handshake(Secret secret, String selfId, boolean encrypt) {
+    public Handshake(Secret secret, String selfId, boolean requiresEncryption) {
+        this(secret, selfId, Encryption.requiredIf(requiresEncryption));
+    }
+
+    public Handshake(Secret secret, String selfId, Encryption encryption) {
+
         if (selfId.getBytes(UTF_8).length > ID_BYTES) {
             throw new IllegalArgumentException("The node id is too long: " + selfId);
         }
         this.secret = secret;
         this.selfId = selfId;
-        this.tls = encrypt ? Optional.of(new LinkTls(secret, selfId)) : Optional.empty();
+        this.encryption = encryption;
+        this.tls = Suppliers.memoize(() -> new LinkTls(secret, selfId));
+        if (encryption != Encryption.UNASKED) {
+            // No link should have to wait for the key.
+            var _ = tls.get();
+        }
     }
 
     /**
@@ -78,7 +86,7 @@ public final class Handshake {
             }
             write(channel, sign('C', mine, theirs));
             verify(read(channel, PROOF_BYTES), sign('S', mine, theirs));
-            return connection(channel, true, id);
+            return connection(channel, true, id, theirs);
         }
     }
 
@@ -100,7 +108,7 @@ public final class Handshake {
             write(channel, MessageDigest.isEqual(offered, expected) ? sign('S', theirs, mine) : new byte[PROOF_BYTES]);
             verify(offered, expected);
             unproven.remove(channel);
-            return connection(channel, false, id);
+            return connection(channel, false, id, theirs);
         } finally {
             unproven.remove(channel);
         }
@@ -112,9 +120,11 @@ public final class Handshake {
         }
     }
 
-    private PeerConnection connection(SocketChannel channel, boolean initiating, String peerId) throws IOException {
-        return new PeerConnection(
-                peerId, channel, tls.isPresent() ? tls.get().open(channel, initiating, peerId) : null);
+    /** Both greetings have been signed by now, so nobody on the way can have changed what they ask for. */
+    private PeerConnection connection(SocketChannel channel, boolean initiating, String peerId, byte[] theirs)
+            throws IOException {
+        boolean encrypted = encryption != Encryption.UNASKED || encryptionIn(theirs) != Encryption.UNASKED;
+        return new PeerConnection(peerId, channel, encrypted ? tls.get().open(channel, initiating, peerId) : null);
     }
 
     private byte[] hello() {
@@ -123,7 +133,7 @@ public final class Handshake {
         return ByteBuffer.allocate(HELLO_BYTES)
                 .putInt(MAGIC)
                 .putInt(VERSION)
-                .put(tls.isPresent() ? TLS : CLEAR)
+                .put(encryption.code)
                 .put(nonce)
                 .put(selfId.getBytes(UTF_8))
                 .array();
@@ -138,17 +148,22 @@ public final class Handshake {
         if (version != VERSION) {
             throw new Refused("it speaks protocol version %d, and this node %d".formatted(version, VERSION));
         }
-        byte encryption = buffer.get();
-        if (tls.isEmpty() && encryption != CLEAR) {
+        Encryption theirs = encryptionIn(hello);
+        if (encryption == Encryption.UNASKED && theirs == Encryption.REQUIRED) {
             throw new Refused("it encrypts, and this node does not");
         }
-        if (tls.isPresent() && encryption != TLS) {
-            throw new Refused(
-                    encryption == CLEAR
-                            ? "it does not encrypt, and this node does"
-                            : "it encrypts as another release does; stop all nodes before starting this one");
+        if (encryption == Encryption.REQUIRED && theirs == Encryption.UNASKED) {
+            throw new Refused("it does not encrypt, and this node does");
         }
         return new String(hello, HELLO_BYTES - ID_BYTES, ID_BYTES, UTF_8).trim();
+    }
+
+    private static Encryption encryptionIn(byte[] hello) throws Refused {
+        return Stream.of(Encryption.values())
+                .filter(kind -> kind.code == hello[2 * Integer.BYTES])
+                .findFirst()
+                .orElseThrow(() ->
+                        new Refused("it encrypts as another release does; stop all nodes before starting this one"));
     }
 
     /** Derives a proof from the two greetings. The letter for its use is signed too, so that it cannot be reflected. */

@@ -26,6 +26,10 @@ public final class PeerConnection implements ByteChannel, GatheringByteChannel {
         return peerId;
     }
 
+    public boolean isEncrypted() {
+        return tls != null;
+    }
+
     SocketChannel socket() {
         return socket;
     }

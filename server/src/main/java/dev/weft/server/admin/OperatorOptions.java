@@ -27,8 +27,8 @@ final class OperatorOptions {
     private @Nullable Path secretFile;
 
     /**
-     * This lets the command talk to gateways that encrypt, and gains nothing else. It is off because the nodes' own
-     * option is, and must be given exactly when they have that. See journal/tls-links.md.
+     * This lets the command talk to gateways that were given the same option, and gains nothing else. It is off because theirs is. With nodes that
+     * encrypt by default, it encrypts anyway. See journal/encrypting-by-default.md.
      */
     @Option(names = "--encrypt", description = "If the nodes were started with it.")
     private boolean encrypt;

@@ -158,7 +158,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .machine(machine)
                 .rack(rack)
                 .computes(!dedicated)
-                .encrypt(securityOptions.encrypt())
+                .encryption(securityOptions.encryption())
                 .secret(secret());
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.server.node;
 
 import dev.weft.cluster.base.SettingsException;
+import dev.weft.cluster.rpc.Encryption;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -12,12 +13,15 @@ import picocli.CommandLine.Option;
 /** The options that say whom a node lets in, and what it encrypts. Give every node the same. */
 final class SecurityOptions {
     /**
-     * Encryption keeps the traffic between nodes from being read or replayed. It is off for no recorded reason but its
-     * price: a job on two local nodes was 4% slower, and took 8% more processor time. Turn it on, for all nodes,
-     * wherever others can reach the network between them. See journal/tls-links.md.
+     * Encryption keeps the traffic between nodes from being read or replayed. A job on two local nodes was 4% slower with it, and took 8% more
+     * processor time, so it is off on loopback and where clients are trusted. Turn it on there wherever others can watch the network. See
+     * journal/encrypting-by-default.md.
      */
-    @Option(names = "--encrypt", description = "Encrypts all that the nodes send each other.")
-    private boolean encrypt;
+    @Option(
+            names = "--encrypt",
+            description =
+                    "Encrypts all that the nodes send each other. Default: where clients need passwords; --encrypt=false turns it off.")
+    private Boolean encrypt;
 
     /**
      * This spares clients a certificate and a password. It is off because whoever reaches a gateway then has all
@@ -55,8 +59,11 @@ final class SecurityOptions {
             description = "Where no password is asked: other names by which clients reach the node, or * for any.")
     private Set<String> hostNames = new HashSet<>();
 
-    boolean encrypt() {
-        return encrypt;
+    Encryption encryption() {
+        if (encrypt == null) {
+            return trustClients ? Encryption.UNASKED : Encryption.USUAL;
+        }
+        return Encryption.requiredIf(encrypt);
     }
 
     ListenerSettings at(InetAddress listeningOn) {
@@ -65,6 +72,10 @@ final class SecurityOptions {
         }
         boolean passwords = !trustClients && !listeningOn.isLoopbackAddress();
         return new ListenerSettings(
-                passwords, encrypt, Optional.ofNullable(certificate), Optional.ofNullable(key), hostNames);
+                passwords,
+                encryption() == Encryption.REQUIRED,
+                Optional.ofNullable(certificate),
+                Optional.ofNullable(key),
+                hostNames);
     }
 }

@@ -75,22 +75,31 @@ final class GuardedCluster implements AutoCloseable {
     }
 
     void launchUnfounded(int count, int gateways, String... options) throws IOException {
-        String list = IntStream.range(0, gateways)
-                .mapToObj(node -> host + ":" + port(node))
-                .collect(Collectors.joining(","));
         for (int node = 0; node < count; node++) {
-            List<String> words =
-                    new ArrayList<>(List.of(Distribution.launcher().toString(), "node", "--gateways=" + list));
-            words.addAll(List.of("--dir=" + dir.resolve("node-" + node), "--host=" + host, "--port=" + port(node)));
-            words.addAll(List.of("--machine=m" + node, "--secret-file=" + secret, "--memory=2500M", "--threads=2"));
-            words.addAll(List.of(options));
-            var builder = new ProcessBuilder(words);
-            // A catalog besides weft that can be written to, so that there is something to deny.
-            builder.environment().put("WEFT_JAVA_OPTS", "-Dweft.memory-catalog-size=10MB");
-            nodes.add(builder.redirectErrorStream(true)
-                    .redirectOutput(dir.resolve("node-" + node + ".out").toFile())
-                    .start());
+            start(node, gateways, options);
         }
+    }
+
+    /** Starts the next node, or kills one and starts it again. */
+    void start(int node, int gateways, String... options) throws IOException {
+        if (node < nodes.size()) {
+            nodes.remove(node).destroyForcibly().onExit().join();
+        }
+        String list = IntStream.range(0, gateways)
+                .mapToObj(gateway -> host + ":" + port(gateway))
+                .collect(Collectors.joining(","));
+        List<String> words = new ArrayList<>(List.of(Distribution.launcher().toString(), "node", "--gateways=" + list));
+        words.addAll(List.of("--dir=" + dir.resolve("node-" + node), "--host=" + host, "--port=" + port(node)));
+        words.addAll(List.of("--machine=m" + node, "--secret-file=" + secret, "--memory=2500M", "--threads=2"));
+        words.addAll(List.of(options));
+        var builder = new ProcessBuilder(words);
+        // A catalog besides weft that can be written to, so that there is something to deny.
+        builder.environment().put("WEFT_JAVA_OPTS", "-Dweft.memory-catalog-size=10MB");
+        nodes.add(
+                node,
+                builder.redirectErrorStream(true)
+                        .redirectOutput(dir.resolve("node-" + node + ".out").toFile())
+                        .start());
     }
 
     void found(boolean encrypt) {

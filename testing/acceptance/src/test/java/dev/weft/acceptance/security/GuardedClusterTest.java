@@ -12,6 +12,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import dev.weft.acceptance.console.Browser;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.cluster.rpc.Encryption;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
@@ -76,7 +77,7 @@ final class GuardedClusterTest {
         Address worker = new Address(cluster.host, cluster.port(3));
         for (int port : List.of(
                 gateway.rpcPort(), gateway.raftPort(), gateway.blockPort(), worker.rpcPort(), worker.blockPort())) {
-            Strangers.assertNeedsTheSecret(cluster.host, port, Secret.read(cluster.secret), false);
+            Strangers.assertNeedsTheSecret(cluster.host, port, Secret.read(cluster.secret), Encryption.USUAL);
         }
         user("knocker", 0);
         for (String path : List.of(

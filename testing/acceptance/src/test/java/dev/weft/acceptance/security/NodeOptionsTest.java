@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.ClusterCertificate;
+import dev.weft.cluster.rpc.Encryption;
 import dev.weft.cluster.rpc.Secret;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
@@ -36,7 +37,7 @@ final class NodeOptionsTest {
                         cluster.host,
                         new Address(cluster.host, cluster.port(node)).rpcPort(),
                         Secret.read(cluster.secret),
-                        false);
+                        Encryption.UNASKED);
             }
         }
     }
@@ -96,6 +97,44 @@ final class NodeOptionsTest {
         }
     }
 
+    /** It begins in the clear, as earlier releases did, and only its gateway has the certificate that every node's options name. */
+    @Test
+    void aClusterGoesOverToEncryptionByItselfAndItsPasswordsCanStillBeReplaced() throws Exception {
+        try (var cluster = new GuardedCluster()) {
+            var elsewhere = new ClusterCertificate(Secret.of("stands in for the operator's own authority"));
+            String ofGateway = "--tls-certificate="
+                    + Files.writeString(
+                            cluster.dir.resolve("operator.pem"),
+                            elsewhere.issueTo(cluster.host) + elsewhere.authority());
+            String ofWorker = "--tls-certificate=" + cluster.dir.resolve("absent.pem");
+            cluster.trust(Files.writeString(cluster.dir.resolve("authority.pem"), elsewhere.authority()));
+            var worker = new Address(cluster.host, cluster.port(1));
+            Secret secret = Secret.read(cluster.secret);
+            String sum = "SELECT sum(n) FROM (SELECT count(*) n FROM t GROUP BY custkey)";
+
+            cluster.start(0, 1, ofGateway, "--encrypt=false", "--dedicated");
+            cluster.start(1, 1, ofWorker, "--encrypt=false");
+            cluster.found(false);
+            cluster.awaitServing(2);
+            Strangers.assertNeedsTheSecret(cluster.host, worker.rpcPort(), secret, Encryption.UNASKED);
+            cluster.admin(0).execute("CREATE TABLE t AS TABLE tpch.tiny.orders");
+
+            cluster.start(0, 1, ofGateway, "--dedicated");
+            cluster.start(1, 1, ofWorker);
+            cluster.awaitServing(2);
+            Strangers.assertNeedsTheSecret(cluster.host, worker.rpcPort(), secret, Encryption.USUAL);
+            assertThat(cluster.admin(0).longValue(sum)).isEqualTo(15000);
+            assertThat(cluster.http("http", worker.port(), "GET", "/health").statusCode())
+                    .isEqualTo(200);
+
+            cluster.start(0, 1, "--trust-clients", "--dedicated");
+            cluster.awaitServing(2);
+            Sql anyone = Sql.connect("jdbc:trino://" + cluster.host + ":" + cluster.port(0) + "/weft/main", "anyone");
+            anyone.execute("ALTER USER admin PASSWORD 'a new password'");
+            assertThat(anyone.longValue(sum)).isEqualTo(15000);
+        }
+    }
+
     @Test
     void anEncryptedClusterWithTheOperatorsCertificateTrainsAndLeavesNoPortInTheClear() throws Exception {
         try (var cluster = new GuardedCluster()) {
@@ -126,7 +165,7 @@ final class NodeOptionsTest {
             Address worker = new Address(cluster.host, cluster.port(1));
             for (int port : List.of(
                     gateway.rpcPort(), gateway.raftPort(), gateway.blockPort(), worker.rpcPort(), worker.blockPort())) {
-                Strangers.assertNeedsTheSecret(cluster.host, port, Secret.read(cluster.secret), true);
+                Strangers.assertNeedsTheSecret(cluster.host, port, Secret.read(cluster.secret), Encryption.REQUIRED);
             }
             for (int port : List.of(gateway.port(), gateway.sparePort(), worker.port(), worker.sparePort())) {
                 assertThatThrownBy(() -> cluster.http("http", port, "GET", "/v1/info"))

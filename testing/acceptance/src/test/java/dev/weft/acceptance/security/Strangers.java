@@ -3,6 +3,7 @@ package dev.weft.acceptance.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.cluster.rpc.Encryption;
 import dev.weft.cluster.rpc.Handshake;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Secret;
@@ -20,13 +21,20 @@ final class Strangers {
     private Strangers() {}
 
     /** The secret opens the port, and nothing else does. */
-    static void assertNeedsTheSecret(String host, int port, Secret secret, boolean encrypt) throws IOException {
+    static void assertNeedsTheSecret(String host, int port, Secret secret, Encryption encrypt) throws IOException {
         InetSocketAddress address = new InetSocketAddress(host, port);
-        shakeHands(address, secret, encrypt);
+        assertThat(shakeHands(address, secret, encrypt)).as("encrypted").isEqualTo(encrypt != Encryption.UNASKED);
         for (Secret wrong : List.of(Secret.NONE, Secret.of("another cluster's secret, of a good length"))) {
             assertThatThrownBy(() -> shakeHands(address, wrong, encrypt)).hasMessage("it has a different secret");
         }
-        assertThatThrownBy(() -> shakeHands(address, secret, !encrypt)).hasMessageContaining("encrypt");
+        if (encrypt == Encryption.USUAL) {
+            assertThat(shakeHands(address, secret, Encryption.UNASKED))
+                    .as("encrypted, though not asked to")
+                    .isTrue();
+        } else {
+            Encryption opposite = Encryption.requiredIf(encrypt == Encryption.UNASKED);
+            assertThatThrownBy(() -> shakeHands(address, secret, opposite)).hasMessageContaining("encrypt");
+        }
 
         // A stranger need not give up as our own client does. This one returns the node's own greeting, and stays.
         try (Socket socket = new Socket(host, port)) {
@@ -37,9 +45,12 @@ final class Strangers {
         }
     }
 
-    private static void shakeHands(InetSocketAddress address, Secret secret, boolean encrypt) throws IOException {
+    /** Returns whether the link was encrypted. */
+    private static boolean shakeHands(InetSocketAddress address, Secret secret, Encryption encrypt) throws IOException {
         try (SocketChannel channel = SocketChannel.open(address)) {
-            new Handshake(secret, "visitor", encrypt).initiate(channel, Peer.ANYONE);
+            return new Handshake(secret, "visitor", encrypt)
+                    .initiate(channel, Peer.ANYONE)
+                    .isEncrypted();
         }
     }
 }

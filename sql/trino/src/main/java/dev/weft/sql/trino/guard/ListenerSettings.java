@@ -28,7 +28,7 @@ import javax.net.ssl.SSLContext;
  * only one of clients and nodes use TLS, a gateway hears the other nodes on its spare port.
  *
  * @param passwords whether clients must use TLS and sign in
- * @param encrypt whether the nodes use TLS among themselves
+ * @param encrypt whether the engine's port for other nodes uses TLS. Only probes and metrics come there, since nodes speak by calls
  * @param certificate the operator's own for the gateways, with its chain, in place of the cluster's
  * @param key its private key, which only gateways read
  * @param hostNames by which trusted clients may call a node, besides those that it knows itself
