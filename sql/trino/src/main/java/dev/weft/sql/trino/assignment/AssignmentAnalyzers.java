@@ -9,7 +9,7 @@ import dev.weft.sql.spi.function.LastingTypes;
 import dev.weft.sql.tables.parquet.StoredType;
 import dev.weft.sql.trino.admission.Bypass;
 import dev.weft.sql.trino.admission.LongStatements;
-import dev.weft.sql.trino.internal.SessionRoles;
+import dev.weft.sql.trino.admission.SessionRoles;
 import dev.weft.sql.trino.reflect.PrivateField;
 import dev.weft.sql.trino.view.ViewConstants;
 import io.opentelemetry.api.trace.Tracer;

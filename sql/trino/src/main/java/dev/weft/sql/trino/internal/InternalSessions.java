@@ -8,6 +8,7 @@ import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.admission.OpenTransactions;
 import dev.weft.sql.trino.admission.QueryOrigin;
+import dev.weft.sql.trino.admission.SessionRoles;
 import io.opentelemetry.api.trace.Span;
 import io.trino.Session;
 import io.trino.server.QuerySessionSupplier;

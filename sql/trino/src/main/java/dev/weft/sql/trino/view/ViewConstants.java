@@ -3,7 +3,7 @@ package dev.weft.sql.trino.view;
 import static io.trino.sql.analyzer.SemanticExceptions.semanticException;
 
 import dev.weft.sql.tables.access.Permissions;
-import dev.weft.sql.trino.internal.SessionRoles;
+import dev.weft.sql.trino.admission.SessionRoles;
 import io.trino.Session;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.type.Type;

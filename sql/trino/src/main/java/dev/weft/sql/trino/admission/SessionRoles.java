@@ -1,4 +1,4 @@
-package dev.weft.sql.trino.internal;
+package dev.weft.sql.trino.admission;
 
 import com.google.inject.Inject;
 import dev.weft.cluster.ClusterNode;
@@ -6,7 +6,6 @@ import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.connector.WeftConnector;
 import dev.weft.sql.tables.connector.scope.ConnectorScope;
-import dev.weft.sql.trino.admission.QueryOrigin;
 import dev.weft.sql.trino.reflect.PrivateField;
 import io.trino.Session;
 import io.trino.connector.CatalogHandle;
@@ -43,7 +42,7 @@ public final class SessionRoles {
         this.transactions = transactions;
     }
 
-    static Identity with(Identity identity, Set<String> roles) {
+    public static Identity with(Identity identity, Set<String> roles) {
         return Identity.from(identity).withGroups(roles).withEnabledRoles(roles).build();
     }
 
