@@ -8,7 +8,9 @@ import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.io.backup.BrokenRestore;
 import dev.weft.sql.tables.access.AccountMigration;
 import dev.weft.sql.tables.access.ProvenanceMigration;
+import dev.weft.sql.tables.access.ReadersMigration;
 import dev.weft.sql.tables.access.ReplacedViews;
+import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.EarlierViews;
 import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.SchemaRepair;
@@ -41,6 +43,8 @@ final class Upgrade {
             Migration.toFormat(5, PublishingMigration::forgetNextBestLossesOfClassifiers),
             Migration.toFormat(5, ListingName::freeNext),
             Migration.toFormat(5, NetworkMigration::renewNext),
+            Migration.toFormat(6, ReadersMigration::recordSome),
+            Migration.toFormat(6, Rights::dateNextRestored),
             Migration.toFormat(6, EarlierViews::compactNext)));
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
