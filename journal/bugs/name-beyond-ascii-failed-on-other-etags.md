@@ -8,4 +8,4 @@
 
 **Cause.** The guard lists the folder again from the file's name, and Trino starts a listing only from ASCII. On any server that error also took the place of "has been changed".
 
-**Fix.** It lists from the name's beginning in ASCII. The test was not run without the fix; the independent script fails there.
+**Fix.** It lists from the name's beginning in ASCII. The test was seen to fail with the fix taken out.

@@ -10,6 +10,6 @@
 
 **Cause.** Any tag spared the wait for the store's clock to tick, although nothing shows whether a tag follows the contents.
 
-**Fix.** The wait is made whatever the tag. Sparing files that look old would compare two machines' clocks, which [failed before](../replaced-files.md). The test was not run without the fix; the independent script fails there.
+**Fix.** The wait is made whatever the tag. Sparing files that look old would compare two machines' clocks, which [failed before](../replaced-files.md). The test was seen to fail with the fix taken out.
 
 **Cost.** On S3, a gateway's first read of a changed folder of Parquet waits two seconds. Iceberg tables do not.

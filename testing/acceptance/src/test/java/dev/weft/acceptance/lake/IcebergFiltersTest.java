@@ -633,6 +633,38 @@ final class IcebergFiltersTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"PARQUET, varchar", "ORC, timestamp(9)", "ORC, timestamp(9) with time zone"})
+    void norDoFalseBoundsOfTextsAndNanoseconds(String format, String type) {
+        String table = "t" + tables++;
+        String value = "CAST('2026-03-06 00:00:00' AS %s)".formatted(type);
+        sql.execute("CREATE TABLE %s WITH (format = '%s', format_version = 3) AS SELECT %s AS c"
+                .formatted(table, format, value));
+        commitAsAnotherProgram("Misdescribe", table);
+
+        for (String condition : List.of("c = " + value, "c IS NOT NULL")) {
+            assertThat(sql.rows("SELECT c FROM %s WHERE %s".formatted(table, condition)))
+                    .hasSize(1);
+        }
+    }
+
+    /** Iceberg's library takes the first pair for an empty range of keys. */
+    @ParameterizedTest
+    @ValueSource(strings = {"f", "7"})
+    void aRowThatAnotherProgramHasDeletedByItsKeyStaysDeleted(String greatest) {
+        String table = "t" + tables++;
+        String rest = "0000000-0000-0000-0000-000000000000";
+        sql.execute(
+                "CREATE TABLE %s AS SELECT CAST(first || '%s' AS uuid) AS key, 1 AS state FROM (VALUES '1', '%s') t(first)"
+                        .formatted(table, rest, greatest));
+        commitAsAnotherProgram("DeleteByRow", table, "1" + rest, "2");
+
+        for (String condition : List.of("true", "state = 1")) {
+            assertThat(sql.column("SELECT CAST(key AS varchar) FROM %s WHERE %s".formatted(table, condition)))
+                    .containsExactly(greatest + rest);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"PARQUET", "ORC"})
     void theFloatingBoundsOfWeftsOwnFilesStillSkipThem(String format) throws IOException {
         String table = create(format, null, "double", List.of("1e0", "2e0"));

@@ -225,19 +225,16 @@ public final class IcebergMends {
         return term.ref().name().contains(".") || (Boolean) original.invoke(file, term);
     }
 
-    /**
-     * A program that counts a file's NaNs has seen its values. One that does not may have copied the bounds of Polars, which leave out
-     * each page with a NaN. Weft's own files mostly lack that count, but are known by their names.
-     */
     @Fault(
-            is = "A filter skips a file by floating bounds that another program has copied from a false footer",
-            cure = "Such bounds count only beside a count of NaNs, or for a file of Weft's",
+            is =
+                    "A filter skips a file of rows or of deletions by bounds that are false, in another order, or of other rows",
+            cure = "`DoubtfulMetrics` lists those that count for nothing",
             test = "`IcebergFiltersTest`")
     @Mend("/org/apache/iceberg/ManifestReader.open")
     public static Object entries(MethodHandle original, ManifestReader<?> manifest, Schema fields) throws Throwable {
         var entries = (CloseableIterable<?>) original.invoke(manifest, fields);
         return CloseableIterable.transform(entries, entry -> {
-            FloatingBounds.dropDoubtful(entry, manifest.spec().schema());
+            DoubtfulMetrics.drop(entry, manifest);
             return entry;
         });
     }

@@ -7,6 +7,7 @@ import io.trino.filesystem.TrinoFileSystem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ import org.apache.iceberg.TableMetadataParser;
  */
 record VersionFile(Location location, int number, boolean isByNumber) {
     private static final Pattern NAME =
-            Pattern.compile("(?:v(\\d{1,9})|(\\d{1,9})-[-0-9a-fA-F]+)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
+            Pattern.compile("(?:v(\\d+)|(\\d{1,9})-[-0-9a-fA-F]+)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
 
     /** What a reading of the file has found. A store that refuses or fails gives none of these. */
     sealed interface Contents {
@@ -53,9 +54,14 @@ record VersionFile(Location location, int number, boolean isByNumber) {
         return name.matches()
                 ? Optional.of(new VersionFile(
                         file,
-                        Integer.parseInt(Objects.requireNonNullElse(name.group(1), name.group(2))),
+                        numberOf(Objects.requireNonNullElse(name.group(1), name.group(2))),
                         name.group(1) != null))
                 : Optional.empty();
+    }
+
+    /** Some programs number their versions by the time. Those beyond Iceberg's own range count as one number, so that one must be named. */
+    private static int numberOf(String digits) {
+        return new BigInteger(digits).min(BigInteger.valueOf(Integer.MAX_VALUE)).intValue();
     }
 
     static VersionFile numbered(TableFolder home, int number, boolean isCompressed) {

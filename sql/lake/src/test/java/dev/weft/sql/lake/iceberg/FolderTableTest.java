@@ -10,12 +10,16 @@ import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.testkit.MemoryCatalog;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +61,27 @@ final class FolderTableTest {
         assertThat(readOnly.exists()).isFalse();
         assertThat(current(table).uuid()).isEqualTo(first.uuid());
         assertThat(dir.resolve("t/metadata/version-hint.text")).hasContent("1");
+    }
+
+    @Test
+    void aVersionThatIsNumberedByItsTimeIsNotPassedOver() throws IOException {
+        Path metadata = Files.createDirectories(dir.resolve("t/metadata"));
+        for (String number : List.of("1", "1767225600")) {
+            writeVersion(metadata, number);
+        }
+        assertThat(current(readOnly).properties()).containsEntry("number", "1767225600");
+
+        for (String number : List.of("1767225600000000001", "1767225600000000002")) {
+            writeVersion(metadata, number);
+        }
+        assertThatThrownBy(() -> current(table)).hasMessageContaining("v17672256000000000");
+    }
+
+    private void writeVersion(Path metadata, String number) throws IOException {
+        TableMetadata version = TableMetadata.buildFrom(first)
+                .setProperties(Map.of("number", number))
+                .build();
+        Files.writeString(metadata.resolve("v" + number + ".metadata.json"), TableMetadataParser.toJson(version));
     }
 
     @Test
