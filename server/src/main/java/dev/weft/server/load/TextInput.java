@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /**
@@ -140,7 +139,7 @@ record TextInput(InputFile file, CountingInputStream raw, InputStream text, byte
         }
         // The second form is a frame to be skipped, with which pzstd begins.
         if (signature.matches("(?s)(\\(\u00b5/\u00fd|[P-_]\\*M\u0018).*")) {
-            return new ZstdCompressorInputStream(input);
+            return new ZstdFrames(input);
         }
         return signature.matches("(?s)BZh[1-9]1AY&SY.*") ? new BZip2CompressorInputStream(input, true) : input;
     }
