@@ -218,6 +218,16 @@ final class OperatorLowering {
         return new Table(sofar.keys(), folded);
     }
 
+    /**
+     * To a gradient, a fixed table of a definition for several iterations is not the previous one, even in the iteration in which it is
+     * stored as that.
+     */
+    private static ReferenceTarget asMeant(FromItem.Reference reference, ReferenceTarget target, Template reader) {
+        return reference.when() instanceof FromItem.Fixed(long iteration) && reader.first() < reader.last()
+                ? new ReferenceTarget.Pinned(target.member(), iteration)
+                : target;
+    }
+
     private Table source(FromItem source, TemplateInstance instance) {
         return switch (source) {
             case FromItem.Reference reference -> {
@@ -226,7 +236,7 @@ final class OperatorLowering {
                         target instanceof ReferenceTarget.Current
                                 ? nodeOf(target.member())
                                 : pastTables.computeIfAbsent(
-                                        target,
+                                        asMeant(reference, target, instance.template()),
                                         _ -> algebra.node(
                                                 new MatrixOperation.Past(target),
                                                 matrixGraphBuilder.add(past.apply(target)))));

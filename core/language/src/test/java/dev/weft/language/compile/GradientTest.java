@@ -171,6 +171,17 @@ final class GradientTest {
         assertThat(run.get("g", 2)[0]).containsExactly(1);
     }
 
+    /** The second definition makes iteration 1 a range of its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", unread[i:2...] AS (zero_blocks(1, 1))"})
+    void aFixedTableIsConstantWhateverElseIsDefined(String other) {
+        Run run = new Run(ProgramCompiler.bind("""
+                w[0] AS (constant_blocks(1, 1, 1)),
+                cost[i:1...] AS (w[i-1] + w[0])%s
+                MINIMIZE cost[i] OVER w""".formatted(other), SIGNATURE));
+        assertThat(run.skip(1).get("w")[0]).containsExactly(0.5);
+    }
+
     @Test
     void aLongChainIsDifferentiatedWithoutRecursion() {
         Run run = new Run(ProgramCompiler.bind("""
