@@ -12,6 +12,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| WRONG | [A transaction's read by time had rows that its snapshot lacked](read-by-time-passed-its-transactions-snapshot.md) | D311 | fixed |
 | PROMISE | [Late answers of witnesses filled a former leader's log with errors](late-answers-failed-on-a-former-leader.md) |  | fixed |
 | LOSS | [The only gateway silently forgot changes if its log lost whole entries at its end and its mark was lost too](cleanly-cut-log-passes-for-whole.md) |  | fixed |
 | LOSS | [An election on full disks destroyed the catalog](election-on-full-disks-destroyed-the-catalog.md) | H12 | fixed |
@@ -135,6 +136,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A time that was cast to a short text was stored whole and read cut](time-was-stored-beyond-its-text-type.md) | M1 | fixed |
 | LOSS | [`USE` of a name with other letters than ASCII's entered another schema](use-entered-another-schema.md) |  | fixed |
 | LOSS | [One wrong clock ended dropped tables and earlier versions](wrong-clock-ends-history.md) | Q2, M3, L3 | fixed |
+| LOSS | [Writing off one lost record of deleted rows emptied its table](lost-deletions-emptied-the-table.md) | M301 | fixed |
+| LOSS | [Confirmed rows of a `SMALLINT` or `TINYINT` column cannot be read](small-integers-in-deltas-unreadable.md) | K301 | fixed |
 | WRONG | [A join by an inequality lost pairs beside NaN](inequality-join-lost-pairs-beside-nan.md) |  | fixed |
 | WRONG | [Outer rows with the same key shared a correlated subquery's `random()`](correlated-subquery-shares-its-draws.md) |  | fixed |
 | WRONG | [Conditions on arrays and rows that hold a NULL or a NaN passed the wrong rows](arrays-with-nulls-were-taken-to-be-in-order.md) |  | fixed |
@@ -248,8 +251,27 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A write whose client had gone committed after the client had looked for it, so that repeating it doubled its rows](write-committed-after-the-look.md) | A2 | fixed |
 | WRONG | [A write under a slow clock answered for the time before it](write-under-a-slow-clock-stands-for-the-past.md) |  | fixed |
 | WRONG | [A time of autumn's repeated hour reached clients an hour early](repeated-hour-arrived-an-hour-early.md) | E308 | fixed |
+| WRONG | [A condition above a scan could lose its part that is a range](condition-above-a-scan-could-lose-its-range.md) |  | fixed |
+| WRONG | [A filtered count of one row was always 1](filtered-count-of-one-row-was-one.md) | D303 | fixed |
+| WRONG | [A `LATERAL` lost what stood around a scalar subquery without a match](lateral-lost-what-stood-around-a-scalar-subquery.md) | D309 | fixed |
+| WRONG | [`ORDER BY ... LIMIT` beside a correlated subquery took any rows](limit-after-a-correlated-subquery-took-any-rows.md) |  | fixed |
+| WRONG | [Equal maps with a NaN key were distinct](maps-with-a-nan-key-were-distinct.md) |  | fixed |
+| WRONG | [`MATCH` cut or rounded its value](match-narrowed-its-value.md) | D304 | fixed |
+| WRONG | [Two equal, nested `MATCH_RECOGNIZE`s ran as one](nested-equal-patterns-ran-as-one.md) | D307 | fixed |
+| WRONG | [A grouping could lose rows if NULL filled its table just before a spill](null-that-filled-a-grouping-could-lose-rows.md) |  | fixed |
+| WRONG | [Over a window with a pattern, aggregates ignored `DISTINCT` and `ORDER BY`](pattern-window-ignored-distinct-and-order.md) | D302 | fixed |
+| WRONG | [`PIVOT` gave a key once for each grouping set that had it](pivot-repeated-a-key.md) |  | fixed |
+| WRONG | [A `REAL` in a `VARIANT` gained digits](real-in-a-variant-gained-digits.md) |  | fixed |
+| WRONG | [Row patterns missed matches with `PREV(CLASSIFIER())` or `FIRST(x, n)`](row-patterns-dropped-attempts-that-differed.md) | D306 | fixed |
+| WRONG | [A window that spilled lost its input's order](spilled-window-lost-its-inputs-order.md) | D310 | fixed |
+| WRONG | [A timestamp that gained a zone was rounded twice](timestamp-with-a-zone-was-rounded-twice.md) | D305 | fixed |
+| WRONG | [A view swapped values once a stored row's fields changed places](view-followed-a-rows-fields-by-place.md) | D301 | fixed |
+| WRONG | [A change could miss a conflict with a row that only its column's wider type can hold](widened-bounds-hid-a-conflict.md) |  | fixed |
 | HOLE | [The address of a refusal answered for any statement](address-of-a-refusal-answered-for-any-statement.md) |  | fixed |
 | CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
+| CRASH | [Folding the deletions of a table with wide rows ended the node](folding-wide-rows-ended-the-node.md) | I302 | fixed |
+| CRASH | [Lookups in a table with many deleted rows ended the gateway](lookups-after-deletes-ended-the-gateway.md) | I301 | fixed |
+| CRASH | [Planning an `ORDER BY ... LIMIT` on texts ended the gateway](search-for-first-rows-ended-the-gateway.md) | C302 | fixed |
 | HANG | [A write that was fenced off held up the other writes to its table on its gateway](fenced-write-held-up-its-table.md) |  | fixed |
 | HANG | [A gateway that came back as a worker kept a user from settling](former-gateway-kept-a-user-from-settling.md) |  | fixed |
 | HANG | [On full disks, versions that were no longer kept never freed their room](full-disks-keep-expired-versions.md) | Y4 | fixed |
@@ -276,7 +298,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A part of a text failed if its length was near the greatest integer](longest-substring-failed.md) |  | fixed |
 | PROMISE | [A lookup's lost reply could not be fetched again after a collection](lost-reply-of-a-lookup-went-with-a-collection.md) |  | fixed |
 | PROMISE | [`weft sql` did not say why it could not print a map whose keys are arrays](map-with-nested-keys-failed-without-a-reason.md) |  | fixed |
-| PROMISE | [`s.length()` is refused in a window's `ORDER BY`](method-in-a-window-is-refused.md) |  | **open** |
+| PROMISE | [`s.length()` is refused in a window's `ORDER BY`](method-in-a-window-is-refused.md) |  | fixed |
 | PROMISE | [`s.length()` got an internal error if `s` was not grouped](method-of-an-ungrouped-column-gets-an-internal-error.md) |  | fixed |
 | PROMISE | [With passwords, npm's client could not cancel its statement](npm-client-cannot-cancel-with-passwords.md) |  | fixed |
 | PROMISE | [The manual's `predict` was a syntax error through Ibis](manuals-predict-failed-through-ibis.md) | A205 | fixed |
@@ -313,6 +335,20 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A view was called stale once the view beneath it had gained a column](view-of-a-grown-view-was-called-stale.md) |  | fixed |
 | PROMISE | [Arithmetic on wide decimals failed although the result fits](wide-decimals-failed-although-the-result-fits.md) |  | fixed |
 | PROMISE | [Comparing year(d) with a very large number failed with an internal error](year-compared-with-a-large-number-failed.md) |  | fixed |
+| PROMISE | [A few lost or damaged files stopped the folding of all others](bad-files-stopped-the-folding-of-sound-ones.md) | M308, I305 | fixed |
+| PROMISE | [A change that was joined by a `JSON` column failed with an internal error](change-joined-by-json-failed.md) | C301 | fixed |
+| PROMISE | [One large view made a whole backup of 45dc9e81 impossible to restore](large-view-blocked-an-old-backup.md) | B301 | fixed |
+| PROMISE | [Bloom filters on 200 columns made tiny files that no merge took](many-bloom-filters-made-tiny-files.md) | I306 | fixed |
+| PROMISE | [A change whose condition has `NOT IN (subquery)`, or a subquery under `OR`, conflicts with any other](not-in-conflicts-with-any-change.md) | M307 | **open** |
+| PROMISE | [`optimize` succeeded and left a deleted row in a current file](optimize-left-a-deleted-row.md) | K302 | fixed |
+| PROMISE | [A write with `ORDER BY` stored its rows in another order](order-by-stored-wide-rows-out-of-order.md) | K303 | fixed |
+| PROMISE | [A recursion that was named like an outer `WITH` query failed inside](recursion-named-like-an-outer-query-failed.md) |  | fixed |
+| PROMISE | [A short view of a wide table was refused as over 1 MB](short-view-of-a-wide-table-was-refused.md) | B305 | fixed |
+| PROMISE | [A `MERGE` whose source took over 30 s conflicted with every other change](slow-source-conflicted-with-any-change.md) |  | fixed |
+| PROMISE | [Several `UPDATE`s of sorted tables failed for memory](sorted-updates-ran-out-of-memory.md) | I303 | fixed |
+| PROMISE | [A change whose condition had `try` conflicted with any other](try-conflicted-with-any-change.md) | M307 | fixed |
+| PROMISE | [The upgrade filled a catalog that was three eighths full](upgrade-filled-the-catalog.md) | B303 | fixed |
+| PROMISE | [The upgrade made large views unreadable](upgrade-made-large-views-unreadable.md) | B302 | fixed |
 
 ## Stored files
 
@@ -477,6 +513,17 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Computing a lost version again erased held-out losses from its history](recomputing-erased-held-out-losses.md) | C11 | fixed |
 | WRONG | [A refit or an import of an older version was published with other predictions](refit-of-an-older-transform-was-published.md) |  | fixed |
 | WRONG | [A refit overlooked an id or a feature that it took from another table's column of the same name](refit-overlooks-an-id-of-the-same-name-in-another-table.md) | D209 | fixed |
+| WRONG | [Most rows of an id that a join multiplies were left out](busy-id-of-a-join-was-left-out.md) | F302 | fixed |
+| WRONG | [Noise was published once rows had 40 copies](copies-beyond-the-32nd-passed-for-evidence.md) | M305 | fixed |
+| WRONG | [A result far worse than a constant was published without a holdout](diverged-night-was-published-without-a-holdout.md) | H308 | fixed |
+| WRONG | [A far worse result was published after a feature was dropped](dropped-feature-blinded-the-published-version.md) | J302 | fixed |
+| WRONG | [Equal rows without an id were mostly left out](equal-rows-without-an-id-were-left-out.md) | F307 | fixed |
+| WRONG | [A job that ended between checks reported a sample's loss](last-loss-was-of-a-sample.md) | J304 | fixed |
+| WRONG | [Nights that had lost a rare class were published](lost-class-was-published.md) | H312 | fixed |
+| WRONG | [A refit overlooked a changed view over attached tables, and a longer window](refit-overlooked-a-view-over-attached-tables.md) | M304 | fixed |
+| WRONG | [A refit that summed other rows was published](refit-overlooked-other-rows-behind-a-column.md) | M303 | fixed |
+| WRONG | [A strict limit withheld a job on the rows of its own fit](sampled-share-of-null-labels-withheld-a-job.md) | F308 | fixed |
+| WRONG | [A definition that nothing read changed a gradient](unread-definition-changed-a-gradient.md) |  | fixed |
 | PROMISE | [A window that slid over a joined table passed for a changed column](sliding-window-over-a-join-passed-for-a-change.md) |  | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored model's versions could name another job](restored-version-named-another-job.md) |  | fixed |
@@ -561,6 +608,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A model with a holdout, rows that repeat and a column without a name could not be trained](unnamed-column-stopped-a-holdout-of-copies.md) |  | fixed |
 | PROMISE | [A widening was withheld once its attached source had changed](widening-was-withheld-without-its-attached-rows.md) |  | fixed |
 | PROMISE | [`weft_models_withheld` fell to 0 once the job of a withheld result was forgotten](withheld-result-was-forgotten-with-its-job.md) |  | fixed |
+| PROMISE | [A busy id failed every job, and a refit did not help](busy-id-failed-every-job.md) | F301 | fixed |
+| PROMISE | [Sound nights lost to a constant that knew the held-out days](constant-knew-the-held-out-days.md) |  | fixed |
+| PROMISE | [A feature in other units withheld every night](other-units-withheld-every-night.md) | J303 | fixed |
+| PROMISE | [A promotion listed no change, though the label became its opposite](promotion-listed-no-change.md) | J301 | fixed |
+| PROMISE | [A source failed on rows whose partners had been thinned](thinned-outer-join-failed-a-source.md) | F306 | fixed |
+| PROMISE | [After another TRANSFORM, chance withheld equally good results](versions-were-compared-on-different-samples.md) | J305 | fixed |
 
 ## Loading, backups and attached catalogs
 
@@ -631,6 +684,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A creation that was paused while it withdrew its commit could delete the next Iceberg table of that name](withdrawn-creation-deleted-the-next-table.md) |  | fixed |
 | LOSS | [A write of a stream that was repeated after a failure confirmed a part of its rows, or emptied the table](repeated-write-of-a-stream-lost-rows.md) | E301 | fixed |
 | LOSS | [`write` dropped the keys of an Arrow table that pandas had made](write-of-arrow-dropped-a-named-index.md) | E305 | fixed |
+| LOSS | [A cut file of several Zstandard frames was loaded in part, and confirmed](cut-zstandard-file-was-loaded-in-part.md) |  | fixed |
+| LOSS | [A `DELETE` that reached S3 late took files out of a later, confirmed backup](late-delete-took-files-out-of-a-later-backup.md) |  | fixed |
+| LOSS | [A write that outlasted a whole restore spoiled the restored table](write-outlasted-a-whole-restore.md) |  | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
 | WRONG | [One bad row ended the doubt about its column](bad-rows-hid-doubts.md) | W2 | fixed |
 | WRONG | [Through CSV into a new table, one blank text made numbers of the other texts in its column](blank-text-undid-the-marks-of-its-column.md) |  | fixed |
@@ -663,6 +719,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An attached file on a mount was read in silence after one of its size and time had replaced it](file-of-one-size-and-time-passed-for-another.md) |  | fixed |
 | WRONG | [A scan mixed two versions of a file where S3 gives all files one ETag](placeholder-etag-let-a-scan-mix-two-files.md) | E312 | fixed |
 | WRONG | [`write` stored other values than it was given, or failed obscurely on nested ones](write-stored-addresses-and-masked-values.md) | E306, E307, E313 | fixed |
+| WRONG | [Other programs' false bounds of texts and of nanoseconds hid rows of an Iceberg table](false-bounds-of-texts-and-nanoseconds-hid-rows.md) |  | fixed |
+| WRONG | [An Iceberg version with ten digits was passed over, and an old one was read](iceberg-version-of-ten-digits-was-passed-over.md) |  | fixed |
+| WRONG | [Rows that another program had deleted by key came back in an Iceberg table](rows-deleted-by-another-programs-key-came-back.md) |  | fixed |
 | PROMISE | [A server that lists other ETags than it serves could not be read](server-with-two-tags-was-unreadable.md) |  | fixed |
 | WRONG | [The allowance for a server with two ETags passed the bytes of another file](guard-for-two-tags-passed-other-contents.md) |  | fixed |
 | WRONG | [`t_cdf(1, 1e16)` was 0.5](t-distribution-lost-its-digits.md) |  | fixed |
@@ -759,6 +818,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A file with a name beyond ASCII could not be read where S3 lists and serves different ETags](name-beyond-ascii-failed-on-other-etags.md) | E311 | fixed |
 | PROMISE | [Python could not read a UUID inside an array, a map or a row](nested-uuid-could-not-be-read-in-python.md) | E302 | fixed |
 | PROMISE | [A slow but steady reader of `batches` was dropped as silent](steady-reader-of-batches-was-dropped.md) | E310 | fixed |
+| PROMISE | [The nightly backup deleted the backup that was being restored](backup-expired-the-date-being-restored.md) |  | fixed |
+| PROMISE | [A model that was restored alone forgot the batches of a run that it kept](model-restored-alone-forgot-its-batches.md) |  | fixed |
+| PROMISE | [A repeated restore succeeded with a backup of the empty cluster](repeated-restore-took-an-empty-backup.md) |  | fixed |
 
 ## Security
 

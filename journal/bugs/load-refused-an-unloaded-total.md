@@ -9,6 +9,6 @@
 **Cause.** The refusal of a closing "Total" spared only files whose header is signed by its quotes. A header with fewer than two plain names, such as `region,"% of sales"`, cannot be signed.
 
 **Fix.** There the unload quotes such a label, and the load spares a quoted label under exactly such a header. Spreadsheets leave the label bare, and programs that quote all texts quote plain names too.
-The test was not run without the fix; the independent script fails there.
+The test was seen to fail on bcc05fe3.
 
 **Cost.** A foreign file that quotes all texts, and has only odd names, is loaded with its total. The load's note still points that row out.

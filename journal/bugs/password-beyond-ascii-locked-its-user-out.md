@@ -11,6 +11,6 @@
 **Cause.** Basic credentials do not name their encoding. Trino and its drivers take ISO-8859-1, and browsers, `curl` and our own requests UTF-8.
 
 **Fix.** The gateway takes both. A new password must lie in ISO-8859-1, since JDBC turns other characters into question marks. One that is stored already now works in the clients that send UTF-8.
-The test was not run without the fix; the independent script fails there.
+The test was seen to fail on bcc05fe3.
 
 **Cost.** A wrong password beyond ASCII is hashed twice.

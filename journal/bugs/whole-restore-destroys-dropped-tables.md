@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** the outside check of 377fade0 (R1)
 - **Reproduction:** R1, which holds now
-- **Test:** `UndoTest.aWholeRestoreLeavesTheDroppedTablesWithTheirVersions`, `RestoreRulesTest.theHistoryOfADroppedTableDoesNotJoinARestoredOneOfItsId`
+- **Test:** `UndoTest.aWholeRestoreLeavesTheDroppedTablesWithTheirVersions`, `RestoreRulesTest.neitherTheHistoryNorAWriteOfADroppedTableJoinsARestoredOneOfItsId`
 
 **How it showed.** An operator dropped all tables, restored last night's backup, and could not bring back today's rows.
 

@@ -7,21 +7,29 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
  * Deletes an archive's files so that a writer that was paused and replaced harms no later backup. That one may need a file again, as after
  * an UNDROP. So a writer names the files in a notice before it looks for its mark, and takes the notice away once they are gone. Whoever
  * has deleted its mark meanwhile finds either the notice or no such files, and saves those that it needs under their spare names.
+ * A request that had no answer may outlive its writer, so its files stay in a second kind of notice for as long as it can arrive.
  */
 final class ArchiveDeletions {
     private static final String NOTICE = ".deleting";
+
+    private static final String LATE_NOTICE = ".late";
+
+    /** Amazon takes a request for so long after it was signed. */
+    static final Duration LATENESS_MAX = Duration.ofMinutes(15);
 
     /** Holds the room for a notice, so that a target that is full can still be emptied. */
     private static final String RESERVE = "reserve";
@@ -40,28 +48,52 @@ final class ArchiveDeletions {
         this.archive = archive;
         this.claim = claim;
         this.fan = fan;
-        List<String> names = new ArrayList<>();
-        archive.target().list(TargetClaim.WRITERS, item -> names.add(item.name()));
-        for (String name : names) {
+        Map<String, Instant> written = new TreeMap<>();
+        archive.target()
+                .list(
+                        TargetClaim.WRITERS,
+                        item -> written.put(TargetClaim.WRITERS + "/" + item.name(), item.modified()));
+        // Only the target's own clock is asked.
+        Instant now = written.getOrDefault(claim.mark(), Instant.MIN);
+        for (var item : written.entrySet()) {
+            String name = item.getKey();
             if (name.endsWith(NOTICE)) {
-                heed(TargetClaim.WRITERS + "/" + name, name.replace(NOTICE, ""));
+                heed(name);
+            } else if (name.endsWith(LATE_NOTICE)
+                    && item.getValue().plus(LATENESS_MAX).isBefore(now)) {
+                archive.target().delete(name);
+            } else if (name.endsWith(LATE_NOTICE)) {
+                pending.put(name, itemsOf(name));
             }
         }
     }
 
-    private void heed(String notice, String writer) throws IOException {
-        if (claim.hasSurelyEnded(writer)) {
-            archive.target().delete(notice);
+    private void heed(String notice) throws IOException {
+        if (!claim.hasSurelyEnded(
+                notice.substring(TargetClaim.WRITERS.length() + 1, notice.length() - NOTICE.length()))) {
+            pending.put(notice, itemsOf(notice));
             return;
         }
+        if (archive.address().isS3()) {
+            noteAsLate(itemsOf(notice));
+        }
+        archive.target().delete(notice);
+    }
+
+    private Set<String> itemsOf(String notice) throws IOException {
         try (InputStream in = archive.target().open(notice)) {
-            pending.put(
-                    notice,
-                    new String(in.readAllBytes(), StandardCharsets.UTF_8)
-                            .lines()
-                            .collect(Collectors.toSet()));
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().collect(Collectors.toSet());
         } catch (NoSuchFileException _) {
             // Its files have been deleted just now.
+            return Set.of();
+        }
+    }
+
+    private void noteAsLate(Set<String> items) throws IOException {
+        if (!items.isEmpty()) {
+            String notice = claim.mark() + "." + pending.size() + LATE_NOTICE;
+            archive.target().put(notice, String.join("\n", items).getBytes(StandardCharsets.UTF_8));
+            pending.put(notice, items);
         }
     }
 
@@ -80,6 +112,11 @@ final class ArchiveDeletions {
                     .filter(file ->
                             items.contains(Archive.nameOf(file)) && mayStillGo(Archive.nameOf(file) + Archive.SPARE))
                     .findFirst();
+            if (doomed.isPresent() && notice.endsWith(LATE_NOTICE)) {
+                throw new ClusterException(
+                        "This backup needs file %s, which an earlier request may still delete. Try again in %d minutes"
+                                .formatted(doomed.get(), LATENESS_MAX.toMinutes()));
+            }
             if (doomed.isPresent()) {
                 throw new ClusterException(
                         "This backup needs file %s, which a gateway that does not answer was about to delete. Try again once it is back; if it has stopped for good, delete %s/%s"
@@ -104,13 +141,17 @@ final class ArchiveDeletions {
             archive.target().delete(notice);
             throw e;
         }
+        Set<String> unsettled = ConcurrentHashMap.newKeySet();
         fan.forEach(items, item -> {
             try {
-                archive.target().delete(item);
+                if (!archive.target().delete(item)) {
+                    unsettled.add(item);
+                }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
+        noteAsLate(unsettled);
         archive.target().delete(notice);
     }
 }

@@ -160,7 +160,7 @@ public final class ArchiveWriter implements AutoCloseable {
 
     /**
      * Deletes all backups but the latest few, with the files that only they need, and returns how many went. It deletes nothing if one of
-     * those few has a damaged list or index, or if each lacks a file. One among them that may have broken off is kept too, and not counted.
+     * those few has a damaged list or index, or if each lacks a file. One among them that may have broken off is kept too, and not counted. So is one that is being read.
      */
     public int keepLatest(int count) throws IOException {
         int firstKept = dates.size();
@@ -169,7 +169,8 @@ public final class ArchiveWriter implements AutoCloseable {
                 counted++;
             }
         }
-        List<Archive.Dated> expired = List.copyOf(dates.subList(0, firstKept));
+        List<Archive.Dated> expired = new ArrayList<>(dates.subList(0, firstKept));
+        expired.removeAll(movers.datesInUse().anywhere());
         if (!expired.isEmpty()) {
             dates.removeAll(expired);
             FileSet needed = archive.filesOf(dates);

@@ -42,8 +42,8 @@ public interface BackupTarget extends AutoCloseable {
         }
     }
 
-    /** Does nothing if there is no such item. */
-    void delete(String name) throws IOException;
+    /** Does nothing if there is no such item. Returns false if a request had no answer, and so may delete the name once more later. */
+    boolean delete(String name) throws IOException;
 
     /** Makes what was put into a folder, or deleted from it, survive a power loss. */
     default void sync(String folder) throws IOException {}

@@ -90,8 +90,9 @@ public record FolderTarget(Path root) implements BackupTarget {
     }
 
     @Override
-    public void delete(String name) throws IOException {
+    public boolean delete(String name) throws IOException {
         Files.deleteIfExists(root.resolve(name));
+        return true;
     }
 
     @Override

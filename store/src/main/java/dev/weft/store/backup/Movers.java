@@ -91,6 +91,7 @@ public final class Movers {
     /** The ids of this process's {@link TargetClaim}s. */
     final Set<String> claims = ConcurrentHashMap.newKeySet();
 
+    private final DatesInUse datesInUse;
     private final Targets targets;
     private final Executor callers;
     private final Executor workers;
@@ -114,6 +115,7 @@ public final class Movers {
         this.callers = callers;
         this.workers = workers;
         this.random = random;
+        this.datesInUse = new DatesInUse(cluster, callers);
         cluster.rpc().handle(MOVE, this::answer);
         cluster.rpc().handle(LOOK, this::look);
         cluster.rpc().handle(TargetClaim.IS_HELD, claims::contains);
@@ -121,6 +123,10 @@ public final class Movers {
 
     public Archive open(TargetAddress address) throws IOException {
         return new Archive(address, targets.open(address));
+    }
+
+    public DatesInUse datesInUse() {
+        return datesInUse;
     }
 
     public Fan fan() {

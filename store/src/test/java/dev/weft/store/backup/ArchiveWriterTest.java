@@ -241,6 +241,55 @@ final class ArchiveWriterTest {
     }
 
     @Test
+    void aBackupOutlastsADeletionThatArrivesAfterItsWriterHasEnded() throws IOException {
+        List<FileRef> undropped = write(1);
+        backUp(undropped);
+        backUp(write(1));
+        BackupTarget sound = archive().target();
+        BackupTarget unanswering = Reflection.newProxy(BackupTarget.class, (_, method, arguments) -> {
+            boolean isDeletion = method.getName().equals("delete");
+            try {
+                Object result = method.invoke(sound, arguments);
+                return isDeletion ? (Object) false : result;
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+        try (var writer =
+                ArchiveWriter.open(nodes.get(1), new Archive(TargetAddress.of(folder), unanswering), new Headway())) {
+            writer.keepLatest(1);
+        }
+        backUp(undropped);
+        sound.delete(Archive.nameOf(undropped.getFirst()));
+        assertThat(damaged()).isEmpty();
+
+        try (Stream<Path> notices = Files.list(folder.resolve("writers"))) {
+            for (Path notice : notices.toList()) {
+                Files.setLastModifiedTime(notice, FileTime.fromMillis(0));
+            }
+        }
+        backUp(undropped);
+        assertThat(folder.resolve("writers")).isEmptyDirectory();
+    }
+
+    @Test
+    void aBackupThatIsBeingReadExpiresOnlyAfterwards() throws IOException {
+        Archive.Dated oldest = backUp(write(1));
+        backUp(write(1));
+        Archive.Dated latest = backUp(write(1));
+        try (var _ = nodes.getFirst().datesInUse().use(List.of(oldest));
+                var writer = ArchiveWriter.open(nodes.get(1), archive(), new Headway())) {
+            assertThat(writer.keepLatest(1)).isOne();
+        }
+        assertThat(archive().dates()).containsExactly(oldest, latest);
+        assertThat(damaged()).isEmpty();
+
+        try (var writer = ArchiveWriter.open(nodes.get(1), archive(), new Headway())) {
+            assertThat(writer.keepLatest(1)).isOne();
+        }
+    }
+
+    @Test
     void anotherClustersWriterIsRespectedUntilItFallsSilent() throws IOException {
         backUp(write(1));
         Path mark = Files.createFile(folder.resolve("writers/other.node.1"));

@@ -75,7 +75,7 @@ public record TrainingRecipe(
     }
 
     public TrainingRecipe withModel(Model other) {
-        return new TrainingRecipe(after, other, source, Optional.empty(), drawn);
+        return new TrainingRecipe(after, other, source, lastIteration, drawn);
     }
 
     /** The same recipe, for a restored or cloned version whose content this recipe made. */

@@ -34,6 +34,9 @@ final class BackupTest {
             "SELECT log_loss FROM TABLE(evaluate(model => 'saved', input => TABLE(examples)))");
 
     @TempDir
+    private Path secondFolder;
+
+    @TempDir
     private Path folder;
 
     private final LocalCluster old = LocalCluster.shared();
@@ -134,6 +137,24 @@ final class BackupTest {
         String origins = "SELECT version, restored_from, cloned_from FROM %s.versions ORDER BY 1";
         assertThat(sql.rows(origins.formatted("saved_twin"))).isEqualTo(sql.rows(origins.formatted("saved_trial")));
         sql.execute("DROP MODEL saved_twin");
+        aModelThatIsRestoredAloneListsItsBatches(sql);
+    }
+
+    /** Version 20 has expired, so only the recipe knows that batch 15 was of the run of version 10. */
+    private void aModelThatIsRestoredAloneListsItsBatches(Sql sql) {
+        sql.execute(
+                "CREATE MODEL brief WITH (label = 'label', id = 'id', hidden = ARRAY[8], batch_size = 32, keep_jobs = 1) AS SELECT * FROM examples");
+        sql.execute("TRAIN MODEL brief TO VERSION 20 WITH (commit_every = 10)");
+        sql.execute("ALTER MODEL brief SET TAG audit TO VERSION 10");
+        sql.execute("TRAIN MODEL brief TO VERSION 60 WITH (commit_every = 10)");
+        String batch = "SELECT id FROM TABLE(training_batch('brief', 15)) ORDER BY id";
+        List<Object> ids = sql.column(batch);
+        old.weft("backup", secondFolder.toString()).orThrow();
+        sql.execute("DROP MODEL brief");
+
+        old.weft("restore", secondFolder.toString(), "--model", "brief").orThrow();
+        assertThat(sql.column(batch)).hasSize(32).isEqualTo(ids);
+        sql.execute("DROP MODEL brief");
     }
 
     private static void fill(Sql sql) {

@@ -59,11 +59,12 @@ final class SimulatedTarget implements BackupTarget {
     }
 
     @Override
-    public void delete(String name) throws IOException {
+    public boolean delete(String name) throws IOException {
         travel();
         items.remove(name);
         afterChange.run();
         travel();
+        return true;
     }
 
     /** A request may be lost, and so may its answer. */

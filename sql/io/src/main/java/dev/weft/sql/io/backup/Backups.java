@@ -2,6 +2,7 @@ package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.DataFormat;
+import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.FileRef;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
@@ -12,6 +13,7 @@ import dev.weft.store.backup.FileDealer;
 import dev.weft.store.backup.Movers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -40,6 +42,10 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
                         "The latest backup in %s has no sound index, and may be of another cluster; choose a new folder, or add --replace"
                                 .formatted(archive.address()));
             }
+            if (!order.replace() && awaitsRestore(pin.snapshot(), writer)) {
+                throw new ClusterException(
+                        "The cluster is empty while a restore is unfinished, and that would go on from the empty backup. Finish the restore, or add --replace");
+            }
             SavedBackup backup =
                     new BackupContents(pin.snapshot(), store, writer, movers.fan(), job::warn).choose(listing, earlier);
             writer.add(backup.files(), listing.takenAt(), new SavedBackup.Index(DataFormat.CURRENT, backup.listing()));
@@ -51,6 +57,13 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
             return "Backed up to %s (%s; written: %s)."
                     .formatted(archive.address(), backup.summary(), SavedBackup.readable(job.headway.bytesDone()));
         }
+    }
+
+    private boolean awaitsRestore(Snapshot snapshot, ArchiveWriter writer) {
+        return RestoreRules.isEmpty(snapshot)
+                && (RestoreRules.hasBegun(snapshot)
+                        || !Collections.disjoint(
+                                writer.dates(), movers.datesInUse().anywhere()));
     }
 
     String list() throws IOException {
@@ -67,8 +80,14 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
         return lines.toString();
     }
 
-    String check(String date) throws IOException {
-        SavedBackup backup = SavedBackup.find(archive, date);
+    String check(String time) throws IOException {
+        Archive.Dated date = SavedBackup.find(archive, time);
+        try (var _ = movers.datesInUse().use(List.of(date))) {
+            return check(SavedBackup.read(archive, date));
+        }
+    }
+
+    private String check(SavedBackup backup) {
         List<FileRef> damaged = new FileDealer(movers, archive.address(), job.headway)
                 .deal(new Chore.Verify(), backup.files(), _ -> {});
         if (!damaged.isEmpty()) {

@@ -23,7 +23,14 @@ record LostFilesRestore(Store store, Movers movers, Archive archive, BackupJob j
     private static final Duration ADOPTION_MAX = Duration.ofMinutes(3);
 
     String run() throws IOException {
-        FileSet ofDates = archive.filesOf(SavedBackup.datesIn(archive), damage -> job.warn(damage.getMessage() + "."));
+        List<Archive.Dated> dates = SavedBackup.datesIn(archive);
+        try (var _ = movers.datesInUse().use(dates)) {
+            return restoreFrom(dates);
+        }
+    }
+
+    private String restoreFrom(List<Archive.Dated> dates) throws IOException {
+        FileSet ofDates = archive.filesOf(dates, damage -> job.warn(damage.getMessage() + "."));
         Inventory saved = Inventory.of(archive);
         var tried = new FileSet();
         int restored = 0;

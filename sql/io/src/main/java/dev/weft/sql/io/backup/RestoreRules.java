@@ -2,6 +2,7 @@ package dev.weft.sql.io.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Lists;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
@@ -12,6 +13,7 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.attached.TablePointers;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.RecentMerge;
+import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.Lease;
 import dev.weft.training.model.Models;
@@ -106,7 +108,7 @@ final class RestoreRules {
                 .put(STAGING, staging)
                 .build());
         freeIds(catalog, lease, place, staging, records);
-        for (List<Put> batch : batches(records)) {
+        for (List<Put> batch : batches(Lists.transform(records, record -> stamped(record, lease.number())))) {
             proceed(catalog, lease, place, staging, change -> {
                 batch.forEach(record -> change.put(STAGED + record.key(), new RawValue(record.json()), record.roots()));
                 return change;
@@ -116,6 +118,18 @@ final class RestoreRules {
             place.clear(change);
             return change.moveUnder(STAGED, "").delete(STAGING);
         });
+    }
+
+    /** A write that began before its table was dropped must not take the restored table for the same. */
+    private static Put stamped(Put record, long revision) {
+        return Tables.isRelationKey(record.key())
+                        && Json.read(record.json(), JsonNode.class).has("definedAt")
+                ? new Put(
+                        record.key(),
+                        Json.write(
+                                Json.read(record.json(), Relation.Table.class).restoredAt(revision)),
+                        record.roots())
+                : record;
     }
 
     /** A dropped table may be a later state of one in the backup. It takes another id, so that each has its own history. */
@@ -158,6 +172,11 @@ final class RestoreRules {
 
     static boolean isEmpty(Snapshot snapshot) {
         return NAMED.stream().allMatch(prefix -> snapshot.last(prefix).isEmpty());
+    }
+
+    /** Whether a restore has left its checkpoints or staged records. */
+    static boolean hasBegun(Snapshot snapshot) {
+        return snapshot.last(PREFIX).isPresent();
     }
 
     private static boolean isInUse(Snapshot snapshot) {

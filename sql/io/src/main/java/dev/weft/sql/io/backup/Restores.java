@@ -51,7 +51,13 @@ record Restores(
         Archive archive,
         BackupJob job) {
     String restore(BackupOrder.Restore order) throws IOException, InterruptedException {
-        SavedBackup backup = SavedBackup.find(archive, order.date());
+        Archive.Dated date = SavedBackup.find(archive, order.date());
+        try (var _ = movers.datesInUse().use(List.of(date))) {
+            return restore(order, SavedBackup.read(archive, date));
+        }
+    }
+
+    private String restore(BackupOrder.Restore order, SavedBackup backup) throws InterruptedException {
         if (order.part().isEmpty()) {
             bringIn(
                     backup.listing(),

@@ -38,10 +38,10 @@ record SavedBackup(int format, BackupListing listing, FileSet files) {
     }
 
     /** The latest whose time begins with this text. If that one is damaged, no earlier one is taken in its place. */
-    static SavedBackup find(Archive archive, String time) throws IOException {
+    static Archive.Dated find(Archive archive, String time) throws IOException {
         for (Archive.Dated date : datesIn(archive).reversed()) {
             if (timeOf(archive, date).startsWith(time)) {
-                return read(archive, date);
+                return date;
             }
         }
         throw new ClusterException(

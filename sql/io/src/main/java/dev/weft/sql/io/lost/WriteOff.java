@@ -30,7 +30,6 @@ import io.trino.spi.connector.TableNotFoundException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,7 +118,7 @@ record WriteOff(Catalog catalog, Store store, Fan fan, Access access, List<Strin
                         recipe.after(),
                         recipe.model(),
                         recipe.source().keepingOnly(whole),
-                        Optional.empty(),
+                        recipe.lastIteration(),
                         recipe.drawn());
                 change.requireUnchanged(key).put(key, released, released.files());
             }

@@ -15,6 +15,7 @@ import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Relation;
 import dev.weft.sql.tables.catalog.TableDefinition;
 import dev.weft.sql.tables.catalog.TableOperation;
+import dev.weft.sql.tables.catalog.TableRules;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.Tables;
 import dev.weft.store.Lease;
@@ -47,7 +48,7 @@ final class RestoreRulesTest {
     }
 
     @Test
-    void theHistoryOfADroppedTableDoesNotJoinARestoredOneOfItsId() {
+    void neitherTheHistoryNorAWriteOfADroppedTableJoinsARestoredOneOfItsId() {
         var name = new SchemaTableName("main", "orders");
         var definition = new TableDefinition(List.of(), List.of(), List.of(), 1, Optional.of("orders"));
         var table = new Relation.Table(
@@ -61,6 +62,8 @@ final class RestoreRulesTest {
         restore(new BackupListing("old", 7, Instant.EPOCH, List.of(saved), Map.of()), () -> {});
 
         assertThat(catalog.snapshot().scan("table-version/id/")).isEmpty();
+        assertThatThrownBy(() -> TableRules.stillThere(catalog.snapshot(), name, table), "a write from before goes on")
+                .hasMessageContaining("dropped, renamed or replaced");
         String newId =
                 DroppedTable.tablesIn(catalog.snapshot()).getFirst().table().id();
         assertThat(catalog.snapshot().get("table-version/%s/7".formatted(newId), String.class))

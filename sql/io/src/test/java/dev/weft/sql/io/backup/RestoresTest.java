@@ -150,6 +150,14 @@ final class RestoresTest {
     }
 
     @Test
+    void noBackupOfTheEmptyClusterTakesThePlaceOfTheOneThatItBegan() {
+        var take = new BackupOrder.Take(1, false, false);
+        var backups = new Backups("old", stores.getFirst(), movers.getFirst(), archive, jobOf(take));
+
+        assertThatThrownBy(() -> backups.take(take)).hasMessageContaining("a restore is unfinished");
+    }
+
+    @Test
     void oneThatDoesNotFitGivesThemUp() {
         disksAreFull = true;
 

@@ -2,6 +2,7 @@ package dev.weft.sql.lake.backup;
 
 import com.google.common.base.Throwables;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.sql.lake.folder.UnsettledWrites;
 import dev.weft.store.backup.BackupTarget;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import java.io.IOException;
@@ -119,8 +120,11 @@ record S3Target(S3Client client, String bucket, String prefix) implements Backup
     }
 
     @Override
-    public void delete(String name) throws IOException {
-        ask(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+    public boolean delete(String name) throws IOException {
+        var unsettled = new UnsettledWrites();
+        unsettled.watch(() ->
+                ask(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name))));
+        return !unsettled.any();
     }
 
     @Override

@@ -80,6 +80,14 @@ final class S3TargetTest {
     }
 
     @Test
+    void aDeletionWhoseFirstTryHadNoAnswerMayStillArrive() throws IOException {
+        answers.addAll(List.of(whole(""), "", whole("")));
+
+        assertThat(target.delete("answered")).isTrue();
+        assertThat(target.delete("repeated")).isFalse();
+    }
+
+    @Test
     void anUploadHasAChecksum() throws IOException {
         answers.add(whole(""));
         target.put("index", "abc".getBytes(UTF_8));

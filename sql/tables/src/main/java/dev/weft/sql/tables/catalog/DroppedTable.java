@@ -240,7 +240,8 @@ public record DroppedTable(
                 table.changedAt(),
                 table.keepVersions(),
                 new TableVersion(last.number(), last.committedAt(), last.operation(), definition, last.roots()),
-                table.sameAs());
+                table.sameAs(),
+                table.restoredAt());
     }
 
     /** Its record, if it is no view. */
@@ -274,7 +275,8 @@ public record DroppedTable(
         if (!roots.equals(last.roots())) {
             change.put(
                     key,
-                    new Relation.Table(table.id(), table.definedAt(), rest.number(), table.keepVersions(), rest),
+                    new Relation.Table(table.id(), table.definedAt(), rest.number(), table.keepVersions(), rest)
+                            .restoredAt(table.restoredAt()),
                     rest.rootNames());
         }
         return last.rows() - rest.rows();

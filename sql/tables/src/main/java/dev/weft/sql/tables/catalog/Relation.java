@@ -28,6 +28,7 @@ public sealed interface Relation {
      * @param changedAt the last version that updated, merged or deleted rows, or 0
      * @param keepVersions how many versions stay readable, counting the current one
      * @param sameAs present if the latest versions have only set comments: the {@link #content} of the one before them
+     * @param restoredAt tells the table from what it was before a whole restore, which keeps its id and uses its numbers again. Otherwise 0
      */
     record Table(
             String id,
@@ -35,10 +36,15 @@ public sealed interface Relation {
             long changedAt,
             int keepVersions,
             TableVersion current,
-            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> sameAs)
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> sameAs,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long restoredAt)
             implements Relation {
         public Table(String id, long definedAt, long changedAt, int keepVersions, TableVersion current) {
-            this(id, definedAt, changedAt, keepVersions, current, Optional.empty());
+            this(id, definedAt, changedAt, keepVersions, current, Optional.empty(), 0);
+        }
+
+        public Table restoredAt(long revision) {
+            return new Table(id, definedAt, changedAt, keepVersions, current, sameAs, revision);
         }
 
         /** A table that was restored uses some numbers again, at other times. */

@@ -80,7 +80,11 @@ public final class TableRules {
             when replace -> {
                 long number = old.current().number() + 1;
                 TableVersion next = dated(change, number, TableOperation.REPLACE, created);
-                succeed(change, name, old, new Table(old.id(), number, 0, created.keepVersions(), next));
+                succeed(
+                        change,
+                        name,
+                        old,
+                        new Table(old.id(), number, 0, created.keepVersions(), next).restoredAt(old.restoredAt()));
             }
             default -> throw exists(name);
         }
@@ -89,7 +93,9 @@ public final class TableRules {
     /** The table as it is now, provided that it is still the one that a statement saw when it began. */
     public static Table stillThere(Snapshot snapshot, SchemaTableName name, Table seen) {
         return Tables.table(snapshot, name)
-                .filter(now -> now.id().equals(seen.id()) && now.definedAt() == seen.definedAt())
+                .filter(now -> now.id().equals(seen.id())
+                        && now.definedAt() == seen.definedAt()
+                        && now.restoredAt() == seen.restoredAt())
                 .orElseThrow(() -> new TrinoException(
                         TRANSACTION_CONFLICT,
                         "Table '%s' was dropped, renamed or replaced meanwhile; nothing was changed".formatted(name)));
@@ -127,7 +133,14 @@ public final class TableRules {
                 change,
                 name,
                 table,
-                new Table(table.id(), table.definedAt(), changedAt, table.keepVersions(), next, sameAs));
+                new Table(
+                        table.id(),
+                        table.definedAt(),
+                        changedAt,
+                        table.keepVersions(),
+                        next,
+                        sameAs,
+                        table.restoredAt()));
     }
 
     /** Gives the current version other files, which hold the same rows. */
@@ -138,14 +151,27 @@ public final class TableRules {
                 change,
                 name,
                 new Table(
-                        table.id(), table.definedAt(), table.changedAt(), table.keepVersions(), same, table.sameAs()));
+                        table.id(),
+                        table.definedAt(),
+                        table.changedAt(),
+                        table.keepVersions(),
+                        same,
+                        table.sameAs(),
+                        table.restoredAt()));
     }
 
     public static void keepVersions(Transaction.Builder change, SchemaTableName name, Table table, int count) {
         store(
                 change,
                 name,
-                new Table(table.id(), table.definedAt(), table.changedAt(), count, table.current(), table.sameAs()));
+                new Table(
+                        table.id(),
+                        table.definedAt(),
+                        table.changedAt(),
+                        count,
+                        table.current(),
+                        table.sameAs(),
+                        table.restoredAt()));
     }
 
     public static void createView(Transaction.Builder change, SchemaTableName name, View view, boolean replace) {
