@@ -2,8 +2,7 @@ package dev.weft.sql.tables.catalog.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnel;
-import dev.weft.store.FileId;
+import com.google.common.hash.Funnels;
 import dev.weft.store.FileRef;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -20,14 +19,12 @@ import java.util.function.Predicate;
  * journal/lost-deletions.md.
  *
  * @param layer the serial of the layer's file. A restore gives all files new names, to which the leases and the filter do not apply
- * @param filter a Bloom filter of their ids in Base64, if they are few
+ * @param filter a Bloom filter of their serials in Base64, if they are few
  */
 @JsonInclude(JsonInclude.Include.NON_ABSENT)
 public record NamedFiles(long layer, int count, long firstLease, long lastLease, Optional<String> filter) {
     private static final int FILTERED_MAX = 64;
     private static final double FALSE_SHARE = 1e-4;
-    private static final Funnel<FileId> ID =
-            (id, sink) -> sink.putLong(id.lease()).putLong(id.serial());
 
     static NamedFiles of(FileRef layer, Set<FileRef> files) {
         LongSummaryStatistics leases =
@@ -46,15 +43,15 @@ public record NamedFiles(long layer, int count, long firstLease, long lastLease,
             // A restore writes a layer after the files that it names.
             return file -> file.id().lease() <= presentName.id().lease();
         }
-        Optional<BloomFilter<FileId>> ids = filter.map(NamedFiles::parse);
+        Optional<BloomFilter<Long>> ids = filter.map(NamedFiles::parse);
         return file -> file.id().lease() >= firstLease
                 && file.id().lease() <= lastLease
-                && ids.map(some -> some.mightContain(file.id())).orElse(true);
+                && ids.map(some -> some.mightContain(file.id().serial())).orElse(true);
     }
 
     private static String filterOf(Set<FileRef> files) {
-        BloomFilter<FileId> ids = BloomFilter.create(ID, files.size(), FALSE_SHARE);
-        files.forEach(file -> ids.put(file.id()));
+        BloomFilter<Long> ids = BloomFilter.create(Funnels.longFunnel(), files.size(), FALSE_SHARE);
+        files.forEach(file -> ids.put(file.id().serial()));
         var bytes = new ByteArrayOutputStream();
         try {
             ids.writeTo(bytes);
@@ -64,10 +61,10 @@ public record NamedFiles(long layer, int count, long firstLease, long lastLease,
         return Base64.getEncoder().encodeToString(bytes.toByteArray());
     }
 
-    private static BloomFilter<FileId> parse(String filter) {
+    private static BloomFilter<Long> parse(String filter) {
         try {
             return BloomFilter.readFrom(
-                    new ByteArrayInputStream(Base64.getDecoder().decode(filter)), ID);
+                    new ByteArrayInputStream(Base64.getDecoder().decode(filter)), Funnels.longFunnel());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -84,7 +84,11 @@ final class TableOptimization {
     private void repeat(Function<TableVersion, List<MergeStep>> plan, Consumer<FileRef> replaced) {
         int failed = 0;
         int lost = 0;
-        for (Round round; (round = merger.round(name, seen, plan, steps -> steps)).planned() > 0; ) {
+        while (true) {
+            Round round = merger.round(name, seen, plan, steps -> steps);
+            if (round.planned() == 0) {
+                return;
+            }
             round.read().forEach(replaced);
             filesRead += round.read().size();
             filesWritten += round.filesWritten();
