@@ -118,6 +118,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Calls and heartbeats](calls-and-heartbeats.md) | How nodes talk, and know who is up |
 | [TLS between nodes](tls-links.md) | What replaced our own records, and what it costs |
 | [Nodes that are up and cannot work](troubled-nodes.md) | Full disks, stuck threads, and jobs that stand still |
+| [Holders that can be relied on](reliable-holders.md) | When a copy counts, for the status, repair and stops |
 | [Sick and absent nodes](sick-nodes.md) | One judge that compares nodes with their peers, reads that race, and announced restarts |
 | [Where copies go](copy-placement.md) | Fixed groups of machines, and how a group moves |
 | [Small groups on planned triples](small-groups.md) | Sealing, shared repair and balancing, and what they cost in the chance of a loss |

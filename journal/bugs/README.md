@@ -349,6 +349,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A change whose condition had `try` conflicted with any other](try-conflicted-with-any-change.md) | M307 | fixed |
 | PROMISE | [The upgrade filled a catalog that was three eighths full](upgrade-filled-the-catalog.md) | B303 | fixed |
 | PROMISE | [The upgrade made large views unreadable](upgrade-made-large-views-unreadable.md) | B302 | fixed |
+| PROMISE | [An absent gateway refused an operator's prepared query, and took a write for an operator's query](operators-statements-were-told-by-a-pattern.md) | B304, M309 | fixed |
+| PROMISE | [`weft away` allowed a stop while a client still read its result](stop-did-not-wait-for-a-readers-last-reply.md) | E304 | fixed |
 
 ## Stored files
 
@@ -392,6 +394,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [One lost manifest kept the drain of every dead node from ending](lost-manifest-blocked-the-drain-of-any-dead-node.md) | B26 | fixed |
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
 | HANG | [A dead node could not be drained, nor a dead gateway replaced, while a long job ran](running-job-held-up-the-drain-of-a-dead-node.md) |  | fixed |
+| HANG | [A repair clung to a node that could not reach the other holders](repair-clung-to-a-node-that-could-not-fetch.md) | O304 | fixed |
 | PROMISE | [Saves and third copies filled one disk while others had room, which cost the job its attempt](one-short-disk-cost-a-job-its-attempt.md) |  | fixed |
 | PROMISE | [A backup held versions beyond keep_versions, with deleted rows](backup-holds-uncounted-versions.md) | R5 | fixed |
 | PROMISE | [Tables' files moved to and fro for as long as a job ran](balancer-chased-a-jobs-files.md) |  | fixed |
@@ -436,6 +439,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A write that only nodes on replaced disks could take was refused without a remedy](write-beside-stand-ins-named-no-remedy.md) |  | fixed |
 | PROMISE | [A write-off passed over dropped tables and old versions](write-off-passed-over-dropped-tables.md) |  | fixed |
 | PROMISE | [A write from a `UNION ALL` ran out of memory on a small node](writers-of-a-union-ran-out-of-memory.md) |  | fixed |
+| PROMISE | [Copies on a disk that hung counted as good, and `weft away` let the last readable one stop](copies-on-a-hung-disk-counted-as-good.md) | O301, O305 | fixed |
+| PROMISE | [A gateway that became dedicated kept its copies for good](dedicated-gateway-kept-its-copies.md) | O302 | fixed |
+| PROMISE | [A copy whose deletion had failed stayed until the node restarted](failed-deletion-was-never-repeated.md) | O303 | fixed |
+| PROMISE | [`weft recover` asked nothing if a table's copies were damaged but had their length](recover-took-damaged-copies-for-files.md) | M312 | fixed |
 
 ## Models
 
@@ -828,6 +835,23 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | WRONG | [Around a loss of the majority, attached catalogs were denied, and listings left them out](attached-catalogs-vanished-without-a-majority.md) |  | fixed |
 | WRONG | [A table named `t$versions` stood in for the versions of a later table `t`](stored-table-stands-in-for-a-listing.md) |  | fixed |
+| WRONG | [Without passwords, a paused gateway gave a view revoked roles beside newer rows](paused-gateway-gave-a-view-revoked-roles.md) | G318 | fixed |
+| WRONG | [In a view, a function's argument got the owner as `current_user`, and no roles](view-gave-a-function-its-owner-for-its-reader.md) | G313 | fixed |
+| HOLE | [An administrator's `PROMOTE` into a user's model opened its source once that was dropped](administrators-promotion-opened-a-source.md) | G307 | fixed |
+| HOLE | [Errors told a user without rights a table's versions and columns](errors-described-a-closed-table.md) | G310 | fixed |
+| HOLE | [A schema's former owner could bring back others' dropped tables, and its new owner could not](former-owner-kept-a-schemas-dropped-tables.md) | G309 | fixed |
+| HOLE | [A handed-over view that computed a model's name read a closed model](handed-over-view-named-another-model.md) | G312 | fixed |
+| HOLE | [A view's handover unmasked `source_snapshots`](handover-of-a-view-lifted-a-mask.md) | G308 | fixed |
+| HOLE | [`REVOKE INSPECT` from a model's owner closed nothing](inspect-could-not-be-revoked-from-an-owner.md) | G306 | fixed |
+| HOLE | [A cluster that asked for TLS and passwords sent its tables between nodes in the clear](links-between-nodes-were-clear-by-default.md) |  | fixed |
+| HOLE | [A new user owned the table that a dropped namesake was still making](namesake-got-what-a-dropped-user-was-making.md) | G303 | fixed |
+| HOLE | [`PROMOTE`, `CLONE` or an import showed a role the rows of a member's other roles](promotion-showed-a-role-a-members-rows.md) | G302 | fixed |
+| HOLE | [After a whole restore, a model's owner read the errors of another model's jobs](restored-model-got-earlier-jobs.md) | G317 | fixed |
+| HOLE | [A row pattern in a view quoted a hidden value in its error](row-pattern-in-a-view-quoted-a-hidden-value.md) | G316 | fixed |
+| HOLE | [A schema's owner read a closed view in a transaction, after taking it over](schemas-owner-read-a-closed-view-in-a-transaction.md) | G311 | fixed |
+| HOLE | [A transaction kept a revoked role in `applicable_roles`](transaction-kept-a-revoked-role-in-its-lists.md) | G305 | fixed |
+| HOLE | [A former owner's transaction regained a table once that was renamed or dropped](transaction-regained-a-handed-over-table.md) | G304 | fixed |
+| HOLE | [One who might only read a table passed on its values by views of her model](views-of-a-model-passed-on-its-source.md) | G301 | fixed |
 | PROMISE | [A merge could fail a table's only writer](merge-failed-a-stalled-writer.md) |  | fixed |
 | WRONG | [A read by time missed a commit if the table was then renamed or dropped](read-by-time-missed-a-commit-before-a-rename.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
@@ -906,6 +930,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A worker in the list of servers ended a command with HTTP 404](worker-in-the-list-of-servers-ended-a-command.md) |  | fixed |
 | PROMISE | [A write had no last line in the audit log if its gateway was killed just after it](write-had-no-last-line-after-a-kill.md) |  | fixed |
 | PROMISE | [A password beyond ASCII was accepted, and then called wrong](password-beyond-ascii-locked-its-user-out.md) | E303 | fixed |
+| PROMISE | [Replacing a view or a model changed its owner without a `grant` event](audit-log-missed-a-change-of-owner.md) | G314 | fixed |
+| PROMISE | [After its author was dropped, nobody could list the batches of a model of an attached table](batches-of-a-leavers-model-of-a-lake-were-closed.md) | G315 | fixed |
 
 ## Jobs and schedules
 

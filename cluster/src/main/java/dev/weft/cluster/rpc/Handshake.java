@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 public final class Handshake {
     private static final int MAGIC = 0x57454654;
-    private static final int VERSION = 8;
+    private static final int VERSION = 9;
 
     private static final int NONCE_BYTES = 16;
     private static final int ID_BYTES = 40;

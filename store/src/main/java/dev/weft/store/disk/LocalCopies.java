@@ -40,10 +40,13 @@ public final class LocalCopies {
     private final FilesByGroup present = new FilesByGroup();
 
     /**
-     * Copies in which a read has failed, or that were taken back and have not been read yet. Each stays on the disk until it is replaced or collected, since its other
+     * Copies in which a read or the deletion has failed, or that were taken back and have not been read yet. Each stays on the disk until it is replaced or collected, since its other
      * chunks may be all that is left of the file.
      */
     private final Set<FileRef> damaged = ConcurrentHashMap.newKeySet();
+
+    /** Drafts whose deletion has failed. */
+    private final Set<String> leftDrafts = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong drafts = new AtomicLong();
     private final AtomicLong refusals = new AtomicLong();
@@ -189,17 +192,21 @@ public final class LocalCopies {
     public synchronized void delete(FileRef file) {
         Indivisible.make(() -> {
             present.remove(file);
-            damaged.remove(file);
-            deleteQuietly(file.toString());
+            deleteAmong(damaged, file);
         });
+    }
+
+    public void deleteLeftDrafts() {
+        leftDrafts.forEach(draft -> deleteAmong(leftDrafts, draft));
     }
 
     /** Like {@link #delete}, but the copy goes among the {@link KeptCopies}. */
     public synchronized void retire(FileRef file) {
         Indivisible.make(() -> {
             present.remove(file);
-            damaged.remove(file);
-            if (!kept.keep(file)) {
+            if (kept.keep(file)) {
+                damaged.remove(file);
+            } else {
                 delete(file);
             }
         });
@@ -254,7 +261,7 @@ public final class LocalCopies {
         } catch (IOException _) {
             // Its bytes are not wanted anyway.
         }
-        deleteQuietly(draft);
+        deleteAmong(leftDrafts, draft);
     }
 
     void requireSpace() throws IOException {
@@ -310,11 +317,15 @@ public final class LocalCopies {
         damaged.remove(file);
     }
 
-    private void deleteQuietly(String name) {
+    /** Deletes a file, which is among those that are left to a later sweep only if that fails. */
+    private <T> void deleteAmong(Set<T> left, T file) {
         try {
-            disk.delete(name);
+            disk.delete(file.toString());
+            left.remove(file);
         } catch (IOException e) {
-            log.warn("Cannot delete %s: %s", name, e.getMessage());
+            if (left.add(file)) {
+                log.warn("Cannot delete %s: %s", file, e.getMessage());
+            }
         }
     }
 

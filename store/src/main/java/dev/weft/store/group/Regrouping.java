@@ -27,7 +27,7 @@ public final class Regrouping {
         /** Whether the node takes files, and has room for all of this group's. */
         boolean hasRoom(String node, CopyGroup group);
 
-        /** Whether the holder has lacked some of the group's copies for the grace period, because its disk takes none. */
+        /** Whether, for the grace period, the holder's disk has failed, or it could not make the copies that it lacks. */
         boolean hasFailed(String node, CopyGroup group);
 
         /** Whether the node is among the {@link StandIns}, and so must not push out a holder that is not. */

@@ -14,7 +14,6 @@ import dev.weft.store.group.CopyGroup.Holder;
 import dev.weft.store.group.GroupSize;
 import dev.weft.store.group.Regrouping;
 import dev.weft.store.group.StandIns;
-import dev.weft.store.maintenance.SweepOrder.Report;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Starts and ends the moves of groups, reopens those that have become small, retires those that stay empty, and removes members that have drained. */
 final class GroupMover {
@@ -124,15 +124,17 @@ final class GroupMover {
 
     private Regrouping.Disks disks(List<CopyGroup> groups, MaintenanceFindings findings, Set<String> standingIn) {
         Set<Place> failed = refusal.overdue(groups.stream()
-                .flatMap(group -> group.nodes().stream()
-                        .filter(node -> findings.cannotCatchUp(node, group))
+                .flatMap(group -> Stream.concat(
+                                group.nodes().stream().filter(node -> findings.hasUnfitDisk(node, group)),
+                                findings.heldUp(group).stream())
                         .map(node -> new Place(node, group.id())))
                 .toList());
         return new Regrouping.Disks() {
             @Override
             public boolean hasRoom(String node, CopyGroup group) {
-                Report report = findings.reports().get(node);
-                return report != null && report.roomBytes() > findings.live().bytes(group.id());
+                return findings.reliable(node)
+                        .filter(report -> report.roomBytes() > findings.live().bytes(group.id()))
+                        .isPresent();
             }
 
             @Override

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,15 +28,21 @@ import java.util.stream.Stream;
  *
  * @param members the members by id
  * @param reports the reports by node id, from the nodes that answered
+ * @param failingDisks the nodes whose disks fail or do not answer. They report from memory, so their copies are in doubt
  * @param reporters for each group, the nodes whose reports mention it
  */
 record MaintenanceFindings(
         Map<String, Member> members,
         Reachability live,
         Map<String, Report> reports,
+        Set<String> failingDisks,
         SetMultimap<Integer, String> reporters) {
-    MaintenanceFindings(Map<String, Member> members, Reachability live, Map<String, Report> reports) {
-        this(members, live, reports, reportersIn(reports));
+    /** So many holders of a group are given up for their fetches. If more fail, the fault is rather their sources'. */
+    private static final int HELD_UP_MAX = 3;
+
+    MaintenanceFindings(
+            Map<String, Member> members, Reachability live, Map<String, Report> reports, Set<String> failingDisks) {
+        this(members, live, reports, failingDisks, reportersIn(reports));
     }
 
     private static SetMultimap<Integer, String> reportersIn(Map<String, Report> reports) {
@@ -44,17 +51,36 @@ record MaintenanceFindings(
         return reporters.build();
     }
 
+    /**
+     * The node's report, if the copies that it claims can be relied on. Whatever counts copies, or lets one go for another, asks
+     * this. Copies that are in doubt are still read, and are never lost or deleted for that.
+     */
+    Optional<Report> reliable(String node) {
+        return Optional.ofNullable(reports.get(node)).filter(_ -> !failingDisks.contains(node));
+    }
+
+    /** The full holders that can be relied on for all files of the group that any node has. */
+    List<String> soundHolders(CopyGroup group) {
+        return group.holders().stream()
+                .filter(holder -> !holder.joining())
+                .map(Holder::node)
+                .filter(node -> reliable(node)
+                        .map(report -> report.of(group.id()))
+                        .filter(holding -> holding.missing() == holding.lost())
+                        .isPresent())
+                .toList();
+    }
+
     /** Who must fetch files of the group, and from whom. A newcomer that has not reported on it yet lacks them all. */
     Optional<RepairPace.Gap> gapIn(CopyGroup group) {
         List<String> sources = new ArrayList<>();
         List<String> fetchers = new ArrayList<>();
         for (Holder holder : group.holders()) {
-            Report report = reports.get(holder.node());
-            if (report != null) {
+            reliable(holder.node()).ifPresent(report -> {
                 Holding holding = report.of(group.id());
                 boolean lacks = holding.missing() > 0 || (holder.joining() && holding.held() == 0);
                 (lacks ? fetchers : sources).add(holder.node());
-            }
+            });
         }
         return fetchers.isEmpty() ? Optional.empty() : Optional.of(new RepairPace.Gap(group.id(), sources, fetchers));
     }
@@ -84,12 +110,15 @@ record MaintenanceFindings(
             return false;
         }
         Set<FileRef> unlisted = unlisted(group);
-        return group.staying().allMatch(holder -> {
-            Report report = reports.get(holder.node());
-            return report != null
-                    && report.of(group.id()).missing() == 0
-                    && new HashSet<>(report.of(group.id()).unlisted()).containsAll(unlisted);
-        });
+        return allWhoStay(
+                group, holding -> holding.missing() == 0 && new HashSet<>(holding.unlisted()).containsAll(unlisted));
+    }
+
+    private boolean allWhoStay(CopyGroup group, Predicate<Holding> test) {
+        return group.staying()
+                .allMatch(holder -> reliable(holder.node())
+                        .filter(report -> test.test(report.of(group.id())))
+                        .isPresent());
     }
 
     /**
@@ -133,12 +162,35 @@ record MaintenanceFindings(
                 .toList();
     }
 
-    /** Whether the node lacks copies of the group, and says that its disk takes none. */
-    boolean cannotCatchUp(String node, CopyGroup group) {
+    /** Whether the holder's disk fails, or takes none of the copies that it lacks. */
+    boolean hasUnfitDisk(String node, CopyGroup group) {
         Report report = reports.get(node);
-        return report != null
-                && report.roomBytes() == 0
-                && report.of(group.id()).missing() > 0;
+        return failingDisks.contains(node)
+                || (report != null
+                        && report.roomBytes() == 0
+                        && report.of(group.id()).missing() > 0);
+    }
+
+    /** The holders that do not get on with fetching what they lack, although another has it all. */
+    List<String> heldUp(CopyGroup group) {
+        List<String> heldUp = group.nodes().stream()
+                .filter(node -> reliable(node)
+                        .filter(report -> report.of(group.id()).heldUp())
+                        .isPresent())
+                .limit(HELD_UP_MAX)
+                .toList();
+        return heldUp.isEmpty() || soundHolders(group).isEmpty() ? List.of() : heldUp;
+    }
+
+    /** Whether the node has copies outside its groups, while a manifest that may list them is yet to be found. */
+    boolean mayHoldUnlisted(String node, Snapshot snapshot) {
+        return live.anyManifestOutOfReach().isPresent()
+                && reliable(node).stream()
+                        .flatMap(report -> report.groups().entrySet().stream())
+                        .filter(holding -> holding.getValue().held() > 0)
+                        .anyMatch(holding -> CopyGroup.in(snapshot, holding.getKey())
+                                .filter(group -> group.nodes().contains(node))
+                                .isEmpty());
     }
 
     /** Whether the group is known to have no files. A manifest that is unread may list some, on disks that are away. */
@@ -173,11 +225,7 @@ record MaintenanceFindings(
     /** Whether all who stay in the group have shown that they have every file on our list. */
     boolean isWhole(CopyGroup group) {
         return live.files(group.id()).isEmpty()
-                || (group.staying().findAny().isPresent()
-                        && group.staying()
-                                .map(holder -> reports.get(holder.node()))
-                                .allMatch(report ->
-                                        report != null && report.of(group.id()).missing() == 0));
+                || (group.staying().findAny().isPresent() && allWhoStay(group, holding -> holding.missing() == 0));
     }
 
     /**

@@ -9,12 +9,12 @@ import static java.util.stream.Collectors.toSet;
 import dev.weft.store.FileRef;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
@@ -30,7 +30,7 @@ final class RepairQueue {
             .thenComparingLong(Line::turn));
 
     /** The turn of each group's last try, if that failed. It outlasts a refill, which may come after every try. */
-    private final Map<Integer, Long> failures = new HashMap<>();
+    private final Map<Integer, Long> failures = new ConcurrentHashMap<>();
 
     private long turns;
 
@@ -42,6 +42,11 @@ final class RepairQueue {
                 .forEach((lost, groups) ->
                         groups.forEach((group, line) -> enqueue(group, line, lost, share.sourcesOf(group))));
         failures.keySet().retainAll(lines.stream().map(Line::group).collect(toSet()));
+    }
+
+    /** Whether the group's last try failed. Any thread may ask. */
+    boolean hasFailedIn(int group) {
+        return failures.containsKey(group);
     }
 
     boolean isEmpty() {

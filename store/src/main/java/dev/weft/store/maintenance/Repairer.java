@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import dev.weft.cluster.base.Clock;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DiskReserve;
 import dev.weft.store.FileRef;
 import dev.weft.store.StoreException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +45,9 @@ public final class Repairer {
     /** How far the fetching may run ahead of its pace before it waits. */
     private static final Duration LEAD_MAX = Duration.ofMillis(100);
 
+    /** A fetch without a piece for so long stands still. */
+    private static final Duration PIECE_PATIENCE = Duration.ofSeconds(10);
+
     private record Assignment(List<FileRef> files, RepairPace.Share share) {}
 
     private final Clock clock;
@@ -57,6 +62,10 @@ public final class Repairer {
 
     private final RepairQueue queue = new RepairQueue();
     private volatile boolean diskRefuses;
+
+    /** When the next piece is overdue, if the last try is under way or has failed. */
+    private volatile Optional<Deadline> pieceDue = Optional.empty();
+
     private boolean failing;
     private Set<FileRef> lookedFor = Set.of();
 
@@ -95,10 +104,12 @@ public final class Repairer {
         int failures = 0;
         while (!queue.isEmpty() && failures < FAILURES_MAX && lost.size() < lostMax && assignment.get() == null) {
             FileRef file = queue.next();
+            pieceDue = pieceDue.or(this::nextPiece);
             try {
                 restored += obtain(file, assigned.share()) ? 1 : 0;
                 lost.remove(file);
                 queue.advance(true);
+                pieceDue = Optional.empty();
             } catch (StoreException e) {
                 queue.advance(false);
                 refused |= e.reason() == Reason.DISK_FULL || e.reason() == Reason.DISK_FAILED;
@@ -109,6 +120,7 @@ public final class Repairer {
         }
         diskRefuses = refused;
         failing = failures > 0;
+        pieceDue = pieceDue.filter(_ -> failing);
         if (restored > 0) {
             log.info("Restored %d of %d missing copies", restored, files.size());
         }
@@ -116,6 +128,15 @@ public final class Repairer {
 
     void assign(List<FileRef> files, RepairPace.Share share) {
         assignment.set(new Assignment(files, share));
+    }
+
+    /** A group whose turn has not come is held up too, while nothing at all arrives. */
+    boolean isHeldUpIn(int group) {
+        return queue.hasFailedIn(group) || pieceDue.filter(Deadline::passed).isPresent();
+    }
+
+    private Optional<Deadline> nextPiece() {
+        return Optional.of(Deadline.after(PIECE_PATIENCE, clock));
     }
 
     boolean isLost(FileRef file) {
@@ -153,6 +174,7 @@ public final class Repairer {
                 if (!share.isDownToLastCopies(file.group())) {
                     keepPace(bytes, share.bytesPerSecond());
                 }
+                pieceDue = nextPiece();
             });
         }
         return true;

@@ -50,7 +50,10 @@ final class Stocktaking {
                 summaries,
                 findings.reports().entrySet().stream()
                         .map(report -> summarize(report.getKey(), report.getValue(), onlyMoving))
-                        .toList());
+                        .toList(),
+                findings.reports().keySet().stream()
+                        .filter(node -> findings.mayHoldUnlisted(node, snapshot))
+                        .collect(toSet()));
     }
 
     private StoreStatus.Group summarize(CopyGroup group) {
@@ -76,6 +79,7 @@ final class Stocktaking {
                         .filter(Holder::joining)
                         .map(Holder::node)
                         .toList(),
+                findings.soundHolders(group),
                 files,
                 findings.live().bytes(group.id()),
                 missing + vacancies * files,
@@ -85,9 +89,9 @@ final class Stocktaking {
 
     private long missingOn(Stream<Holder> holders, CopyGroup group) {
         long files = findings.live().files(group.id()).size();
-        return holders.map(holder -> findings.reports().get(holder.node()))
-                .mapToLong(
-                        report -> report == null ? files : report.of(group.id()).missing())
+        return holders.mapToLong(holder -> findings.reliable(holder.node())
+                        .map(report -> report.of(group.id()).missing())
+                        .orElse(files))
                 .sum();
     }
 
@@ -99,7 +103,10 @@ final class Stocktaking {
                 .or(() -> obstacleToDrain(group))
                 .or(() -> naming(
                         "the disk of %s, which is full or failing",
-                        group.staying().filter(holder -> findings.cannotCatchUp(holder.node(), group))))
+                        group.staying().filter(holder -> findings.hasUnfitDisk(holder.node(), group))))
+                .or(() -> naming(
+                        "%s to reach the other holders",
+                        group.staying().filter(holder -> findings.heldUp(group).contains(holder.node()))))
                 .or(() -> naming(
                         "an answer from %s",
                         group.staying()
@@ -184,11 +191,12 @@ final class Stocktaking {
         return machines.isEmpty() ? Optional.empty() : Optional.of(format.formatted(machines));
     }
 
-    private static StoreStatus.Node summarize(String node, Report report, Set<Integer> onlyMoving) {
+    private StoreStatus.Node summarize(String node, Report report, Set<Integer> onlyMoving) {
         long missing = report.groups().keySet().stream()
                 .filter(group -> !onlyMoving.contains(group))
                 .map(report::of)
-                .mapToLong(Holding::missing)
+                .mapToLong(
+                        holding -> holding.missing() + (findings.reliable(node).isPresent() ? 0 : holding.held()))
                 .sum();
         return new StoreStatus.Node(
                 node,

@@ -12,6 +12,7 @@ import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Entry;
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
@@ -23,6 +24,7 @@ import dev.weft.store.maintenance.SweepOrder.Report;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,7 +64,7 @@ public final class StoreMaintenance {
     private final LaggingGateways laggingGateways;
     private final LiveListSender lists;
     private final GroupMover mover;
-    private MaintenanceFindings lastFindings = new MaintenanceFindings(Map.of(), live, Map.of());
+    private MaintenanceFindings lastFindings = new MaintenanceFindings(Map.of(), live, Map.of(), Set.of());
     private CollectionHorizon lastHorizon = new CollectionHorizon(0, Set.of(), 0);
 
     private volatile Optional<Listing> known = Optional.empty();
@@ -115,7 +117,11 @@ public final class StoreMaintenance {
 
         List<CopyGroup> groups = snapshot.scan(CopyGroup.PREFIX, CopyGroup.class);
         Map<String, Member> members = Member.allIn(snapshot).stream().collect(toMap(Member::id, member -> member));
-        lastFindings = new MaintenanceFindings(members, live, sweep(snapshot, groups, horizon));
+        Map<String, Report> reports = sweep(snapshot, groups, horizon);
+        Set<String> failingDisks = members.keySet().stream()
+                .filter(node -> cluster.membership().verdict(node).has(Ailment.DISK_FAILING))
+                .collect(toSet());
+        lastFindings = new MaintenanceFindings(members, live, reports, failingDisks);
         lastHorizon = horizon;
         wholeGroups = groups.stream()
                 .filter(group -> lastFindings.isWhole(group) && !lastFindings.awaitsAudit(group))
@@ -172,7 +178,6 @@ public final class StoreMaintenance {
                 .max()
                 .orElse(0);
         List<Member> nodes = Member.allIn(snapshot).stream()
-                .filter(member -> member.computes() || groupsByNode.containsKey(member.id()))
                 .filter(member -> cluster.membership().isAlive(member.id()))
                 .toList();
         SetMultimap<String, Audit> audits = auditsByNode(snapshot, groups);
@@ -181,7 +186,7 @@ public final class StoreMaintenance {
                 groups.stream()
                         .flatMap(group -> lastFindings.gapIn(group).stream())
                         .toList());
-        return FanOut.ask(
+        Map<String, Report> reports = new LinkedHashMap<>(FanOut.ask(
                 nodes,
                 Member::id,
                 node -> sweep(
@@ -191,7 +196,13 @@ public final class StoreMaintenance {
                         horizon,
                         audits.get(node.id()),
                         pace.of(node.id())),
-                executor);
+                executor));
+        // A dedicated gateway has a part in the store only for as long as it has copies from before.
+        nodes.stream()
+                .filter(member -> !member.computes() && !groupsByNode.containsKey(member.id()))
+                .forEach(member -> reports.computeIfPresent(
+                        member.id(), (_, report) -> report.mentionedGroups().isEmpty() ? null : report));
+        return reports;
     }
 
     private SetMultimap<String, Audit> auditsByNode(Snapshot snapshot, List<CopyGroup> groups) {

@@ -76,10 +76,17 @@ record SweepOrder(
      * @param missing how many listed files it has no good copy of
      * @param lost how many of those it has found that nobody has
      * @param anyLost one of them
+     * @param heldUp whether its tries to fetch the others fail, or stand still
      * @param unlisted if the group is moving, the held files that are not on the list
      */
     record Holding(
-            Amount onDisk, long held, long missing, long lost, Optional<FileRef> anyLost, List<FileRef> unlisted) {
-        static final Holding NONE = new Holding(Amount.NONE, 0, 0, 0, Optional.empty(), List.of());
+            Amount onDisk,
+            long held,
+            long missing,
+            long lost,
+            Optional<FileRef> anyLost,
+            boolean heldUp,
+            List<FileRef> unlisted) {
+        static final Holding NONE = new Holding(Amount.NONE, 0, 0, 0, Optional.empty(), false, List.of());
     }
 }

@@ -110,6 +110,7 @@ public final class Sweeper {
             }
             sweptRevision = sweepOrder.horizon().revision();
             lossesAtLastSweep = copies.losses();
+            copies.deleteLeftDrafts();
             deleteGarbage(sweepOrder);
             // Audits come first, so that any damage which a finished audit has found shows as missing below.
             Set<Integer> audited = scrubber.audit(sweepOrder.audits());
@@ -184,7 +185,7 @@ public final class Sweeper {
         Versions versions = versionsOf(group);
         Amount onDisk = copies.good().amountIn(group);
         if (versions.equals(matched.get(group))) {
-            return new Holding(onDisk, listed.amountIn(group).files(), 0, 0, Optional.empty(), List.of());
+            return new Holding(onDisk, listed.amountIn(group).files(), 0, 0, Optional.empty(), false, List.of());
         }
         List<FileRef> good = copies.good().in(group);
         List<FileRef> surplus =
@@ -204,6 +205,7 @@ public final class Sweeper {
                 missing.size(),
                 lost.size(),
                 lost.stream().findFirst(),
+                missing.size() > lost.size() && repairer.isHeldUpIn(group),
                 sweepOrder.movingGroups().contains(group) ? unlisted : List.of());
     }
 

@@ -3,6 +3,7 @@ package dev.weft.store.node;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
@@ -30,23 +31,29 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Looks on the nodes' disks for the files that a catalog names, without a running catalog, and changes nothing. Kept
- * copies count. Manifests are read, and of other files only the length is checked.
+ * copies count. A file counts as found once one copy has been read whole.
  */
 public final class FileSearch {
     private static final Endpoint<Question, Answer> ASK = new Endpoint<>("store.search", Question.class, Answer.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+    /** How long a node reads before it answers with what it has so far. */
+    private static final Duration READING_TIME = Duration.ofSeconds(2);
+
+    private static final int PIECE_BYTES = 1 << 20;
     private static final int FILES_PER_CALL = 5_000;
     private static final int MANIFESTS_PER_CALL = 16;
 
-    private record Question(List<FileRef> files) {}
+    /** @param position up to which the first file has been read already */
+    private record Question(List<FileRef> files, long position) {}
 
     private record Found(FileRef file, List<FileRef> children) {}
 
-    private record Answer(List<Found> found) {}
+    /** @param position up to which the file after those that are done has been read */
+    private record Answer(List<Found> found, int done, long position) {}
 
     private final Rpc rpc;
     private final Snapshot catalog;
@@ -69,22 +76,40 @@ public final class FileSearch {
     }
 
     static void serve(Rpc rpc, KeptCopies copies) {
-        rpc.handle(
-                ASK,
-                question -> new Answer(question.files().stream()
-                        .flatMap(file -> look(copies, file))
-                        .toList()));
+        serve(rpc, copies, READING_TIME);
     }
 
-    private static Stream<Found> look(KeptCopies copies, FileRef file) {
-        var bytes = ByteBuffer.allocate(file.manifest() ? Math.toIntExact(file.size()) : 0);
-        try {
-            copies.readAnywhere(file, 0, bytes);
-        } catch (IOException _) {
-            return Stream.empty();
-        }
-        return Stream.of(
-                new Found(file, file.manifest() ? wholeChildren(ManifestCache.decode(file, bytes.flip())) : List.of()));
+    static void serve(Rpc rpc, KeptCopies copies, Duration readingTime) {
+        rpc.handle(ASK, question -> read(copies, question, Deadline.after(readingTime)));
+    }
+
+    private static Answer read(KeptCopies copies, Question question, Deadline deadline) {
+        List<Found> found = new ArrayList<>();
+        var piece = ByteBuffer.allocate(PIECE_BYTES);
+        int done = 0;
+        long position = question.position();
+        do {
+            FileRef file = question.files().get(done);
+            ByteBuffer bytes = file.manifest()
+                    ? ByteBuffer.allocate(Math.toIntExact(file.size()))
+                    : piece.clear().limit((int) Math.min(piece.capacity(), file.size() - position));
+            try {
+                copies.readAnywhere(file, position, bytes);
+                position += bytes.limit();
+                if (position == file.size()) {
+                    found.add(new Found(
+                            file,
+                            file.manifest() ? wholeChildren(ManifestCache.decode(file, bytes.flip())) : List.of()));
+                }
+            } catch (IOException _) {
+                position = file.size();
+            }
+            if (position == file.size()) {
+                done++;
+                position = 0;
+            }
+        } while (done < question.files().size() && !deadline.passed());
+        return new Answer(found, done, position);
     }
 
     /** An excerpt stands for history, which may have gaps. */
@@ -99,6 +124,7 @@ public final class FileSearch {
     public void seek(Collection<FileRef> roots) {
         for (Collection<FileRef> next = roots; !next.isEmpty(); ) {
             List<FileRef> level = next.stream().filter(sought::add).toList();
+            ask(level, this::oneHolderOf);
             ask(level, this::holdersOf);
             ask(level, _ -> nodes);
             next = level.stream()
@@ -123,6 +149,12 @@ public final class FileSearch {
     /** The nodes that were asked and did not answer. */
     public Set<Address> silentNodes() {
         return Set.copyOf(silent);
+    }
+
+    /** The holders share the reading. */
+    private List<Address> oneHolderOf(FileRef file) {
+        List<Address> holders = holdersOf(file);
+        return holders.isEmpty() ? holders : List.of(holders.get(Math.floorMod(file.hashCode(), holders.size())));
     }
 
     private List<Address> holdersOf(FileRef file) {
@@ -151,12 +183,15 @@ public final class FileSearch {
     private List<Found> ask(Address node, List<FileRef> files) {
         List<Found> answers = new ArrayList<>();
         int filesPerCall = files.stream().anyMatch(FileRef::manifest) ? MANIFESTS_PER_CALL : FILES_PER_CALL;
-        for (List<FileRef> some : Lists.partition(files, filesPerCall)) {
+        int done = 0;
+        long position = 0;
+        while (done < files.size() && !silent.contains(node)) {
+            var question = new Question(files.subList(done, Math.min(done + filesPerCall, files.size())), position);
             try {
-                if (!silent.contains(node)) {
-                    answers.addAll(rpc.call(Peer.at(node), ASK, new Question(some), TIMEOUT)
-                            .found());
-                }
+                Answer answer = rpc.call(Peer.at(node), ASK, question, TIMEOUT);
+                answers.addAll(answer.found());
+                done += answer.done();
+                position = answer.position();
             } catch (RpcException _) {
                 silent.add(node);
             }

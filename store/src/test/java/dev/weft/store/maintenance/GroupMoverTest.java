@@ -50,7 +50,7 @@ final class GroupMoverTest {
 
     private void actOn(Snapshot snapshot) {
         var horizon = new CollectionHorizon(snapshot.revision(), Set.of(), 0);
-        var findings = new MaintenanceFindings(Map.of(), new Reachability(), Map.of());
+        var findings = new MaintenanceFindings(Map.of(), new Reachability(), Map.of(), Set.of());
         new GroupMover(gateway, Runnable::run, Duration.ofMinutes(1), GroupSize.USUAL)
                 .act(snapshot, List.of(), horizon, findings);
     }

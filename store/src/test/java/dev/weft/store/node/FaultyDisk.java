@@ -7,11 +7,12 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
-/** A real disk that can be told to be full, to fail its reads or its writes, or to run out of memory just after a rename. */
+/** A real disk that can be told to be full, to fail its reads, its writes or its deletions, or to run out of memory just after a rename. */
 final class FaultyDisk implements Disk {
     volatile boolean full;
     volatile boolean failsReads;
     volatile boolean failsWrites;
+    volatile boolean failsDeletions;
     volatile boolean runsOutOfMemory;
 
     /** Whether other nodes have their directories on it too. */
@@ -53,6 +54,7 @@ final class FaultyDisk implements Disk {
 
     @Override
     public void delete(String name) throws IOException {
+        failIf(failsDeletions);
         real.delete(name);
     }
 

@@ -10,6 +10,7 @@ import dev.weft.cluster.base.ProgressWatch;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.cluster.health.Ailment;
 import dev.weft.cluster.membership.Absence;
 import dev.weft.cluster.membership.AbsenceKeeper;
 import dev.weft.cluster.membership.Member;
@@ -26,6 +27,7 @@ import dev.weft.store.OpenLease;
 import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.StoreException;
 import dev.weft.store.StoreException.Reason;
+import dev.weft.store.StoreStatus;
 import dev.weft.store.StoredFile;
 import dev.weft.store.UnreadableFileException;
 import dev.weft.store.disk.DirectoryDisk;
@@ -111,6 +113,140 @@ final class StoreNodeTest {
         keeper.step();
         runMaintenance();
         assertThat(copiesOf(file)).hasSize(2);
+    }
+
+    /** A read that hangs never fails, so the node's own list of its copies stays whole. */
+    @Test
+    void copiesOnADiskThatDoesNotAnswerCountAsMissingAndAreMadeElsewhere() throws IOException {
+        start(4);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        cluster.declare(id(1), Ailment.DISK_FAILING);
+        runMaintenance();
+        assertThat(store(0).status().groups()).singleElement().satisfies(group -> {
+            assertThat(group.missingCopies()).isOne();
+            assertThat(group.lostFiles()).isZero();
+            assertThat(group.sound()).containsExactly(id(0));
+            assertThat(group.waitsFor()).hasValue("the disk of machine-1, which is full or failing");
+        });
+        assertThat(copiesOf(file)).containsExactly(0, 1);
+
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(groupOf(file).nodes()).hasSize(2).doesNotContain(id(1));
+        assertThat(store(0).status().missingCopies()).isZero();
+    }
+
+    @Test
+    void copiesThatAreAllInDoubtAreNeitherLostNorLetGo() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        nodes.forEach(node -> cluster.declare(node.cluster().self().id(), Ailment.DISK_FAILING));
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(store(0).status().lostFiles()).isZero();
+        assertThat(copiesOf(file)).containsExactly(0, 1);
+        assertThat(store(0).readAll(file)).isEqualTo(bytes);
+    }
+
+    @Test
+    void aHolderThatLacksACopyIsNotReliedOn() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        nodes.get(1).disk().full = true;
+        Files.delete(copy(1, file));
+        store(1).readAll(file);
+        runMaintenance();
+        assertThat(store(0).status().groups().getFirst().sound()).containsExactly(id(0));
+    }
+
+    @Test
+    void aNewcomerThatCannotReachTheHoldersIsNamedAndReplaced() throws IOException {
+        start(3);
+        cluster.declare(id(0), Ailment.DISK_FULL);
+        FileRef file = commit(1, "t", CopyPlacement.modelVersion());
+        assertThat(copiesOf(file)).containsExactly(1, 2);
+        start(2);
+        nodes.getFirst().disk().full = true;
+        nodes.get(4).disk().full = true;
+        nodes.get(2).cluster().close();
+        setState(Member.State.DRAINING, id(2));
+        nodes.remove(2);
+        String cutOff = id(2);
+        String leader = id(0);
+        cluster.network().deliverIf((from, to) -> !from.equals(cutOff) || to.equals(leader));
+        runMaintenance();
+        assertThat(store(0).status().groups().getFirst().waitsFor()).hasValue("machine-3 to reach the other holders");
+
+        nodes.getLast().disk().full = false;
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(groupOf(file).nodes()).containsExactlyInAnyOrder(id(1), id(3));
+        assertThat(copiesOf(file)).containsExactly(1, 3);
+    }
+
+    @Test
+    void aNodeThatStoresNoMoreDeletesItsCopies() throws IOException {
+        start(4);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        Member old = nodes.get(1).cluster().self();
+        nodes.set(
+                1,
+                open(cluster.start(new Member(
+                        old.id(), old.address(), old.machine(), old.rack(), true, false, 1, 1L << 30, old.state()))));
+        runMaintenanceBeyondTheGracePeriod();
+        assertThat(copiesOf(file)).hasSize(2).doesNotContain(1);
+        assertThat(store(0).status().nodes()).map(StoreStatus.Node::id).doesNotContain(old.id());
+    }
+
+    @Test
+    void aDeletionThatHasFailedIsRepeated() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        nodes.get(1).disk().failsDeletions = true;
+        drop("t");
+        runMaintenance();
+        assertThat(copiesOf(file)).containsExactly(1);
+
+        nodes.get(1).disk().failsDeletions = false;
+        runMaintenance();
+        assertThat(copiesOf(file)).isEmpty();
+    }
+
+    @Test
+    void aSearchFindsOnlyFilesOfWhichOneCopyCanBeReadWhole() throws IOException {
+        start(2);
+        List<FileRef> files = new ArrayList<>();
+        for (String name : List.of("sound", "one copy", "no copy")) {
+            files.add(commit(name, CopyPlacement.modelVersion()));
+        }
+        flipBit(0, files.get(1), 10);
+        flipBit(0, files.get(2), 3_000_000);
+        flipBit(1, files.get(2), 3_000_000);
+        nodes.forEach(node -> FileSearch.serve(node.cluster().rpc(), KeptCopies.none(node.disk()), Duration.ZERO));
+
+        var search = new FileSearch(
+                nodes.getFirst().cluster().rpc(), cluster.catalog().snapshot(), List.of());
+        search.seek(files);
+        assertThat(files).map(file -> search.foundAll(List.of(file))).containsExactly(true, true, false);
+    }
+
+    @Test
+    void aNodeWithStrayCopiesIsUncountedWhileAManifestIsOutOfReach() throws IOException {
+        start(2);
+        FileRef file = commit("t", CopyPlacement.modelVersion());
+        try (OpenLease open = store(0).openLease("test")) {
+            var listing = new Manifest(List.of(file), new byte[0]);
+            publish(
+                    open.lease(),
+                    "t",
+                    store(0).writeManifest(open.lease(), CopyPlacement.table(), listing)
+                            .ref());
+        }
+        start(2);
+        Files.copy(copy(0, file), copy(2, file));
+        nodes.set(2, open(cluster.start(nodes.get(2).cluster().self())));
+        cluster.lead(id(3));
+        nodes.removeFirst().cluster().close();
+        nodes.removeFirst().cluster().close();
+        runMaintenance();
+        assertThat(store(1).status().uncounted()).containsExactly(id(0));
     }
 
     @Test

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.harness.Await;
 import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
@@ -14,8 +17,11 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -91,6 +97,52 @@ final class SickAndAbsentNodesTest {
             assertThat(reader.value("SELECT 1")).isEqualTo(1);
         } finally {
             sql.run("ANNOUNCE NODE '%s' BACK".formatted(address));
+        }
+    }
+
+    /** The operator polls with a prepared statement, at the gateway that leaves. */
+    @Test
+    void aStopWaitsUntilAReaderHasItsLastReply() throws Exception {
+        JsonNode reply = json(send("POST", "/v1/statement", "SELECT random()"));
+        while (!reply.has("data")) {
+            reply = next(reply);
+        }
+        assertThat(reply.has("nextUri")).isTrue();
+        try (Sql operator = CLUSTER.connect(leader.index())) {
+            sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(address));
+            awaitWait("its clients' statements to end");
+            // Any statement holds up a stop for two seconds after its end.
+            Deadline watched = Deadline.after(Duration.ofSeconds(6));
+            try (PreparedStatement poll = operator.connection()
+                    .prepareStatement("SELECT stop_waits_for FROM system.nodes WHERE address = ?")) {
+                poll.setString(1, address);
+                while (!watched.passed()) {
+                    assertThat(onlyValue(poll)).isNotNull();
+                }
+                while (reply.has("nextUri")) {
+                    reply = next(reply);
+                }
+                Await.until("it can be stopped", () -> onlyValue(poll) == null);
+            }
+        } finally {
+            sql.run("ANNOUNCE NODE '%s' BACK".formatted(address));
+        }
+    }
+
+    private JsonNode next(JsonNode reply) throws IOException, InterruptedException {
+        return json(send("GET", reply.get("nextUri").asText(), ""));
+    }
+
+    private static JsonNode json(HttpResponse<String> reply) throws IOException {
+        return new ObjectMapper().readTree(reply.body());
+    }
+
+    private static Object onlyValue(PreparedStatement query) throws SQLException {
+        try (ResultSet rows = query.executeQuery()) {
+            assertThat(rows.next()).isTrue();
+            Object value = rows.getObject(1);
+            assertThat(rows.next()).isFalse();
+            return value;
         }
     }
 

@@ -8,6 +8,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.sql.spi.statement.Command;
 import dev.weft.sql.tables.access.Access;
+import dev.weft.store.Store;
 import dev.weft.store.group.DrainRule;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ColumnMetadata;
@@ -19,7 +20,8 @@ import java.util.List;
  *
  * @param node an id, an address, or the name of a machine that has one node
  */
-record DrainNode(Membership membership, Access access, String node, Member.State state) implements Command {
+record DrainNode(Membership membership, Store store, Access access, String node, Member.State state)
+        implements Command {
     @Override
     public List<ColumnMetadata> columns() {
         return List.of(new ColumnMetadata("node_id", VARCHAR));
@@ -33,6 +35,7 @@ record DrainNode(Membership membership, Access access, String node, Member.State
             throw new TrinoException(GENERIC_USER_ERROR, "'" + node + "' is a running gateway; stop it first");
         }
         if (state == Member.State.DRAINING) {
+            requireCounted(member);
             membership.setState(
                     member.id(),
                     state,
@@ -42,6 +45,16 @@ record DrainNode(Membership membership, Access access, String node, Member.State
             membership.setState(member.id(), state);
         }
         return List.of(List.of(member.id()));
+    }
+
+    /** After a recovery, a node may have the only copies of files that the catalog believes to be elsewhere. */
+    private void requireCounted(Member leaver) {
+        if (membership.isAlive(leaver.id()) && store.status().uncounted().contains(leaver.id())) {
+            throw new TrinoException(
+                    GENERIC_USER_ERROR,
+                    "It is not yet known which copies of '%s' are needed, since a list of files is out of reach. Bring its holders back, or accept that with DRAIN NODE '%s' FORCE, or weft drain --force"
+                            .formatted(node, node));
+        }
     }
 
     private void requireEnoughMachines(Snapshot snapshot, Member leaver) {

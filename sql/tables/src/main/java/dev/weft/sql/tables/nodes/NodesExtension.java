@@ -41,7 +41,7 @@ public record NodesExtension(
             state = tokens.accept("FORCE") ? Member.State.DRAINING_BY_FORCE : Member.State.DRAINING;
         }
         tokens.expectEnd();
-        return Optional.of(new DrainNode(membership, access, node, state));
+        return Optional.of(new DrainNode(membership, store, access, node, state));
     }
 
     private Command announcement(Tokens tokens) {

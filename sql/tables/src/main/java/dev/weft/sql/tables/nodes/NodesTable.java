@@ -173,16 +173,18 @@ record NodesTable(Membership membership, Store store, Predicate<String> isServin
                 && membership.leader().map(Member::id).orElse(leaver.id()).equals(leaver.id())) {
             return Optional.of("another gateway to take the lead");
         }
-        boolean holdsLastCopies = status.groups().stream()
+        List<StoreStatus.Group> lastCopies = status.groups().stream()
                 .filter(group -> group.files() > 0
                         && group.members().size() > 1
                         && group.members().contains(leaver.id()))
-                .anyMatch(group -> group.members().stream()
-                        .filter(id -> !group.joining().contains(id))
-                        .noneMatch(standsIn));
-        return holdsLastCopies
+                .filter(group -> group.sound().stream().noneMatch(standsIn))
+                .toList();
+        if (lastCopies.isEmpty()) {
+            return Departure.waitsFor(membership, leaver.id());
+        }
+        return lastCopies.stream().anyMatch(group -> group.members().stream().noneMatch(standsIn))
                 ? Optional.of("another holder of its files to be back")
-                : Departure.waitsFor(membership, leaver.id());
+                : Optional.of("its files to have copies on another sound disk");
     }
 
     /** How many copies a node should have. For a node that does not report, all of them count as missing. */

@@ -102,6 +102,7 @@ public final class Admission {
     private final Map<QueryId, OpenStatement> byId = new ConcurrentHashMap<>();
     private final Multiset<String> openByUser = HashMultiset.create();
     private final Multiset<String> bytesByUser = HashMultiset.create();
+    private final LastReplies lastReplies = new LastReplies();
     private final LongAdder refusals = new LongAdder();
     private final Membership membership;
     private final Catalog catalog;
@@ -109,7 +110,6 @@ public final class Admission {
     private final int cores;
     private int leaderlessRounds;
     private long rounds;
-    private long lastRepliesDueRound;
 
     @Inject
     Admission(ClusterNode node, Provider<StatementMemory> memory, Pace pace) {
@@ -187,9 +187,9 @@ public final class Admission {
         });
     }
 
-    /** Whether a stop would break a statement, or one has ended so lately that its client may not have heard. */
+    /** Whether a stop would break a statement, or the client of one that has ended may not have heard so. */
     synchronized boolean hasUnfinished() {
-        return rounds < lastRepliesDueRound
+        return lastReplies.areDue()
                 || byId.values().stream().anyMatch(statement -> statement.holdsUpAStop && !statement.ended);
     }
 
@@ -228,7 +228,6 @@ public final class Admission {
         long counted = Math.min(statement.bytes, bytes > SHORT_BYTES ? bytes : 0);
         bytesByUser.remove(statement.user, (int) (statement.bytes - counted));
         statement.bytes = counted;
-        statement.holdsUpAStop = !AwayGate.isOperators(text);
         if (guess == Lane.LOOKUP) {
             int lookups = TextLane.countsAsLookups(text);
             statement.withinShare = shares.take(statement.user, lookups) || isAdmin(statement.user);
@@ -302,14 +301,28 @@ public final class Admission {
             }
             query.addStateChangeListener(state -> {
                 if (state.isDone()) {
-                    end(statement);
+                    end(statement, state);
                 }
             });
         });
     }
 
+    private synchronized void end(OpenStatement statement, QueryState outcome) {
+        if (outcome == QueryState.FINISHED && statement.holdsUpAStop && !statement.closed) {
+            lastReplies.awaitReader(statement.id);
+        }
+        end(statement);
+    }
+
+    /** Notes that a statement's client has been sent its last reply, or wants no more. */
+    synchronized void closed(QueryId id) {
+        find(id).ifPresent(statement -> statement.closed = true);
+        lastReplies.sent(id);
+    }
+
     void heardFrom(QueryId id) {
         find(id).ifPresent(statement -> statement.silentRounds = 0);
+        lastReplies.heardFrom(id);
     }
 
     synchronized void cancel(QueryId id) {
@@ -373,7 +386,7 @@ public final class Admission {
             statement.ended = true;
             openByUser.remove(statement.user);
             if (statement.holdsUpAStop) {
-                lastRepliesDueRound = rounds + SILENT_ROUNDS;
+                lastReplies.awaitDelivery();
             }
         }
     }
@@ -421,6 +434,7 @@ public final class Admission {
             // A leader whose witnesses are absent is as good as none.
             leaderlessRounds = OUTAGE_ROUNDS;
         }
+        lastReplies.pass(ROUND);
         if (nextRound() % ROUNDS_A_SECOND == 0) {
             fitLanesToCluster();
         }

@@ -16,7 +16,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.SequenceInputStream;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /**
  * Lets a gateway whose absence was announced finish what its clients have begun, and keeps them from beginning more. It
@@ -24,13 +23,7 @@ import java.util.regex.Pattern;
  */
 @Priority(Priorities.USER - 3)
 public final class AwayGate implements ContainerRequestFilter, ContainerResponseFilter {
-    private static final int OPERATORS_BYTES_MAX = 8192;
-    private static final String BEFORE_THE_VERB = "(?:[\\s(]++|--[^\\n]*+|(?>/\\*.*?\\*/)|EXECUTE\\s+IMMEDIATE\\s*')*+";
-    private static final String OPERATORS_TABLE =
-            "\\bsystem\"?\\.\"?(runtime\"?\\.\"?)?(nodes|copy_groups|given_up_history|jobs)\\b";
-    private static final Pattern OPERATORS = Pattern.compile(
-            BEFORE_THE_VERB + "(ANNOUNCE\\b|(SELECT|WITH|TABLE)\\b.*" + OPERATORS_TABLE + ")",
-            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    private static final String IS_OPERATORS = AwayGate.class.getName();
 
     private final Leaving leaving;
     private final Admission admission;
@@ -43,12 +36,9 @@ public final class AwayGate implements ContainerRequestFilter, ContainerResponse
         this.transactions = transactions;
     }
 
-    /**
-     * Whether a statement looks like one by which an operator follows or ends an absence, often at the very gateway that
-     * leaves. Those are always taken, and hold up no stop. A wrong guess costs only a query that the stop then breaks, and never a write.
-     */
-    static boolean isOperators(String text) {
-        return text.length() <= OPERATORS_BYTES_MAX && OPERATORS.matcher(text).lookingAt();
+    /** An operator's statements are always taken, and those that arrive during the absence hold up no stop. */
+    static boolean holdsUpAStop(ContainerRequestContext request) {
+        return request.getProperty(IS_OPERATORS) == null;
     }
 
     /** What a stop must wait for, as the end of a sentence. */
@@ -64,12 +54,15 @@ public final class AwayGate implements ContainerRequestFilter, ContainerResponse
 
     @Override
     public void filter(ContainerRequestContext request) throws IOException {
-        if (!StatementGate.postsAStatement(request) || !leaving.takesNothingNew() || continuesSomething(request)) {
+        if (!StatementGate.postsAStatement(request) || !leaving.isAnnounced()) {
             return;
         }
-        byte[] start = request.getEntityStream().readNBytes(OPERATORS_BYTES_MAX + 1);
+        byte[] start = request.getEntityStream().readNBytes(OperatorsStatements.BYTES_MAX + 1);
         request.setEntityStream(new SequenceInputStream(new ByteArrayInputStream(start), request.getEntityStream()));
-        if (!isOperators(new String(start, ISO_8859_1))) {
+        if (OperatorsStatements.include(
+                new String(start, ISO_8859_1), name -> PreparedStatements.named(name, request.getHeaders()))) {
+            request.setProperty(IS_OPERATORS, true);
+        } else if (leaving.takesNothingNew() && !continuesSomething(request)) {
             StatementGate.turnAway(request, Leaving.refusal());
         }
     }

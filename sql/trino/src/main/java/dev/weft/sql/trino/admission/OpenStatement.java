@@ -18,7 +18,10 @@ final class OpenStatement {
     boolean withinShare;
 
     /** Whether an announced stop of this gateway waits for it. */
-    boolean holdsUpAStop;
+    volatile boolean holdsUpAStop = true;
+
+    /** Whether its client has been sent the last reply, or has cancelled it. */
+    boolean closed;
 
     /** Whether its client has asked for results, which is what starts a statement in Trino's protocol. */
     boolean submitted;

@@ -6,11 +6,14 @@ import com.google.common.base.Splitter;
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import io.trino.client.ProtocolHeaders;
+import io.trino.server.ProtocolConfig;
+import io.trino.server.protocol.PreparedStatementEncoder;
 import jakarta.ws.rs.BadRequestException;
 import jakarta.ws.rs.core.MultivaluedMap;
 import java.net.URLDecoder;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Prepared statements arrive compressed in the headers of each request. Trino would make room for whatever size they claim, and
@@ -43,6 +46,28 @@ final class PreparedStatements {
             }
         }
         return total;
+    }
+
+    /** The text of a prepared statement. It is empty too if the header has that name twice. */
+    static Optional<String> named(String name, MultivaluedMap<String, String> headers) {
+        unpackedBytes(headers);
+        try {
+            return find(name, headers);
+        } catch (IllegalArgumentException | MalformedInputException _) {
+            throw new BadRequestException("Invalid " + HEADER + " header");
+        }
+    }
+
+    private static Optional<String> find(String name, MultivaluedMap<String, String> headers) {
+        List<String> texts = headers.getOrDefault(HEADER, List.of()).stream()
+                .flatMap(Splitter.on(',')::splitToStream)
+                .map(Splitter.on('=').trimResults().limit(2)::splitToList)
+                .filter(entry -> entry.size() == 2
+                        && URLDecoder.decode(entry.getFirst(), UTF_8).equals(name))
+                .map(entry -> URLDecoder.decode(entry.getLast(), UTF_8))
+                .map(new PreparedStatementEncoder(new ProtocolConfig())::decodePreparedStatementFromHeader)
+                .toList();
+        return texts.size() == 1 ? Optional.of(texts.getFirst()) : Optional.empty();
     }
 
     private static long unpackedBytes(String encoded) {

@@ -92,6 +92,7 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
                 return;
             }
             request.setEntityStream(new ByteArrayInputStream(text));
+            statement.holdsUpAStop = AwayGate.holdsUpAStop(request);
             admission.chooseLane(statement, new String(text, StandardCharsets.ISO_8859_1), headerBytes + text.length);
             if (!admission.hasRoom(statement) && !bypass.mayAnswer(new String(text, StandardCharsets.UTF_8))) {
                 throw admission.lineIsFull(statement.lane);
@@ -122,6 +123,10 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
                 admission.cancel(new QueryId(id));
             } else if (id != null) {
                 admission.heardFrom(new QueryId(id));
+            }
+            boolean isLast = response.getEntity() instanceof QueryResults results && results.getNextUri() == null;
+            if (id != null && (isLast || request.getMethod().equals("DELETE"))) {
+                admission.closed(new QueryId(id));
             }
         }
     }

@@ -7,6 +7,7 @@ import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.CurrentUser;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
+import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.Table;
 import io.trino.sql.tree.With;
 import io.trino.sql.tree.WithQuery;
@@ -29,10 +30,18 @@ public final class NamesInQueries {
     }
 
     public static QueryNames of(String sql, String catalog, String schema) {
+        try {
+            return of(new SqlParser().createStatement(sql), catalog, schema);
+        } catch (ParsingException | StackOverflowError _) {
+            return new QueryNames(Set.of(), false);
+        }
+    }
+
+    public static QueryNames of(Statement statement, String catalog, String schema) {
         var names = new NamesInQueries(catalog, schema);
         try {
-            names.visit(new SqlParser().createStatement(sql), Set.of());
-        } catch (ParsingException | StackOverflowError _) {
+            names.visit(statement, Set.of());
+        } catch (StackOverflowError _) {
             names.sameForAll = false;
         }
         return new QueryNames(names.tables, names.sameForAll);

@@ -29,6 +29,10 @@ public final class Leaving {
         this.services = services.byName().values();
     }
 
+    public boolean isAnnounced() {
+        return Absence.isAnnounced(node.catalog().latest(), node.self().id());
+    }
+
     /** While none of its fellows would stay, the gateway cannot be stopped anyway, and so goes on serving. */
     public boolean takesNothingNew() {
         Snapshot latest = node.catalog().latest();
