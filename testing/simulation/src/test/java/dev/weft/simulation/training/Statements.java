@@ -137,6 +137,6 @@ record Statements(World world, Boot gateway) {
                 : model.goingOnFrom(Versions.definedFor(snapshot, model, Versions.get(snapshot, model, version)));
         Model clone =
                 new Model(name, Long.toHexString(world.random.nextLong()), Jdk.now(), base.definition(), base.inputs());
-        versions().clone(model, version, clone, snapshot -> Provenance.of(snapshot, model), UnaryOperator.identity());
+        versions().clone(model, version, clone, latest -> Provenance.of(latest, model), UnaryOperator.identity());
     }
 }
