@@ -30,6 +30,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Equal but not alike](equal-values.md) | Which of 0 and -0, or of one instant in two zones, a source keeps |
 | [Early stopping and schedules](early-stopping-and-schedules.md) | How the database decides by itself, alike after any failure |
 | [Published versions](published-versions.md) | How a bad night is kept out of production, and undone |
+| [Measuring a night](measuring-a-night.md) | Each version reads the same ids through its own definition; a refit's column stays only by proof or by all its values |
+| [Busy ids](busy-ids.md) | Tables raise a suspicion, and all rows decide whether a source can be drawn by its ids |
 | [Judging rare labels, and duplicates](judging-soundly.md) | How held-out rows are drawn by class, and when copies share a side |
 | [Definitions by version](definitions-by-version.md) | How versions differ in definition, and how a model is widened, refitted or promoted |
 | [Attached sources](attached-sources.md) | How a job holds still what Weft does not own |
@@ -74,6 +76,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Row order](row-order.md) | How writers untangle the pages of concurrent splits, and choose each chunk's encoding |
 | [Moving frames](moving-frames.md) | Why windows combine states in a tree, and number the values between NULLs |
 | [Deleted rows](deleted-rows.md) | Why they lie in roots of their own, when two changes conflict, and how a deletion follows a merge |
+| [What a lost record of deleted rows takes with it](lost-deletions.md) | The root names the files in doubt; histories with gaps |
+| [The memory of deleted rows, of merges and of a LIMIT's search](memory-of-upkeep.md) | Shared packed layers, bookings, and reading a merge back |
 | [Stopping early](stopping-early.md) | How filters, `LIMIT`, `min`, `max` and Bloom filters read little, and why results have no gzip |
 | [Everyday targets](everyday-targets.md) | What ranges, lookups, corrections and pandas cost beside the release, and which bytes were read twice |
 | [A table's history](table-history.md) | Where a day of versions lies, and what it costs |
@@ -103,9 +107,12 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Unloading](unloading.md) | The nodes encode the pieces of a file, and the client joins them |
 | [A package for Python](python-package.md) | Arrow and pandas over the protocols of loading and unloading |
 | [Binding a view once](binding-views.md) | How a view keeps its meaning, whatever becomes of its tables' columns |
+| [What the planner assumes across a spill](order-across-spills.md) | Which operators keep an order when they spill |
 | [Hidden rows](hidden-rows.md) | A barrier on views that no rule of the optimizer can cross |
 | [Values that do not fit](assignments.md) | Telling the planner's casts from the user's, in `UPDATE`, `MERGE` and views |
 | [Security](security.md) | Rights, passwords, certificates, and fuzzing |
+| [Eighteen holes of four kinds](four-kinds-of-hole.md) | Rights across roles, handovers, transactions and restores |
+| [Encrypting by default](encrypting-by-default.md) | What TLS between nodes costs, and when it is on |
 | [Teams](teams.md) | Accounts' identities, roles as owners, and handovers |
 | [The audit log](audit-log.md) | Files that gateways copy from each other, and bounds that a flood cannot abuse |
 
