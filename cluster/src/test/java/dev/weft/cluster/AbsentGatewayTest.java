@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three gateways, numbered 0 to 2, of which one is absent while workers witness the commits. */
@@ -78,6 +79,48 @@ final class AbsentGatewayTest {
             assertThat(cluster.get(restarted, "key")).contains("new");
         }
         assertThat(cluster.panelAt(0).get("seats")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "2, 1"})
+    void aGatewayReturnsAfterAnotherHasDiedInItsAbsence(int workers, int deadWorkers) {
+        start(workers);
+        cluster.stop(IntStream.range(3, 3 + deadWorkers).toArray());
+        cluster.stop(0);
+        cluster.put(1, "key", "new");
+        awaitPanel(panel -> panel.get("core").size() == 2 + deadWorkers, 1, 2);
+        cluster.stop(1);
+
+        cluster.start(0);
+        assertThat(cluster.get(0, "key")).contains("new");
+        cluster.put(0, "key", "newer");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theLeaderOfFiveRestartsBesideADeadGatewayAndADeadWorker(int workers) {
+        cluster = new TestCluster(root, 5, workers);
+        awaitPanel(panel -> panel.get("seats").size() == workers, 0, 1, 2, 3, 4);
+        cluster.stop(4, 5);
+        cluster.put(0, "key", "new");
+        IntStream.range(0, 4).forEach(gateway -> cluster.get(gateway, "key"));
+        int leader = cluster.awaitLeaderAmong(0, 1, 2, 3);
+        cluster.stop(leader);
+
+        cluster.start(leader);
+        assertThat(cluster.get(leader, "key")).contains("new");
+        cluster.put(leader, "key", "newer");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aLeaderThatIsCutOffFromTheWitnessesHandsOver(int workers) {
+        start(workers);
+        int leader = cluster.awaitLeaderAmong(0, 1, 2);
+        cluster.block((from, to) -> from == leader && (to == 3 || to == 4));
+
+        cluster.put((leader + 1) % 3, "key", "new");
+        assertThat(cluster.get(leader, "key")).contains("new");
     }
 
     /** The restarted gateway cannot know that its disk is not an old copy, which lacks a commit that only the dead one has. */

@@ -18,6 +18,7 @@ import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.WitnessSeat.Enrolment;
+import dev.weft.cluster.raft.replica.Reach;
 import dev.weft.cluster.raft.replica.Replica;
 import dev.weft.cluster.raft.replica.ReplicaSupervisor;
 import dev.weft.cluster.rpc.Address;
@@ -132,17 +133,20 @@ public final class PanelKeeper {
                         one.getValue().token()))
                 .collect(toUnmodifiableSet());
         Set<Seat> filled = current.fillUp(seats, Member.allIn(catalog.latest()), quorum.voters());
-        Panel wanted = Panel.of(term, filled, quorum.voters(), present);
+        Panel wanted = Panel.of(term, filled, seats, quorum.voters(), present);
         if (!wanted.isSameAs(current) && quorum.voters().isMajority(present)) {
-            // A panel counts once it is in the log, and one that can never commit would keep a restart from the
-            // witnesses.
             leadership.readIndex();
+            // A panel counts once it is in the log, and can be replaced only once it is committed. Heartbeats may be
+            // stale.
+            if (!Reach.isEnough(replica, new Quorum(quorum.voters(), List.of(current, wanted)))) {
+                return;
+            }
             Transaction naming = LogEntries.naming(wanted);
             leadership.reign().submit(naming.requestId(), naming.encode(), Deadline.after(SUBMIT_WAIT));
             if (!wanted.seats().equals(current.seats())) {
                 log.info(
                         "The catalog's witnesses are %s",
-                        chosen.stream().map(Member::address).toList());
+                        wanted.seats().stream().map(Seat::address).toList());
             }
         }
     }

@@ -2,7 +2,6 @@ package dev.weft.cluster.raft;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Deadline;
-import dev.weft.cluster.base.Json;
 import dev.weft.cluster.raft.call.CallLimit;
 import dev.weft.cluster.raft.jury.Hearing;
 import dev.weft.cluster.raft.log.LogPosition;
@@ -87,13 +86,8 @@ final class ReadIndex {
 
         private void ask(Address other, Poll poll) {
             try {
-                Loyalty loyalty = limit.call(
-                        other,
-                        () -> Json.read(
-                                replica.quorumCaller()
-                                        .call(other, Loyalty.ASK, new byte[0], Leadership.TIMEOUT)
-                                        .array(),
-                                Loyalty.class));
+                Loyalty loyalty =
+                        limit.call(other, () -> Loyalty.ask(other, replica.quorumCaller(), Leadership.TIMEOUT));
                 replica.heardAsLeader(term, loyalty.last());
                 needs.add(loyalty.hearing());
                 if (loyalty.upholds(term, replica.log())) {

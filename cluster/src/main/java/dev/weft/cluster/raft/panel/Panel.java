@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.collect.Sets;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.log.Voters;
@@ -11,6 +12,7 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -25,7 +27,8 @@ import java.util.stream.Stream;
  * See journal/witnesses.md.
  *
  * @param term of the leader that named it
- * @param core under a panel of one or two, the gateways that are left once a bare majority is. Otherwise it is empty
+ * @param core under a panel of one or two, the gateways that are left once a bare majority is, and a witness that is left of two.
+ *     Otherwise it is empty. What is confirmed without one of its gateways has reached that witness, or else every seat
  */
 public record Panel(long term, Set<Seat> seats, Set<Address> core) {
     public static final String KEY = "cluster/witnesses";
@@ -39,10 +42,15 @@ public record Panel(long term, Set<Seat> seats, Set<Address> core) {
     public record Seat(String id, Address address, long token) implements Peer {}
 
     /** @param present the voters that answer the leader */
-    public static Panel of(long term, Set<Seat> seats, Voters voters, Set<Address> present) {
+    public static Panel of(long term, Set<Seat> seats, Set<Seat> living, Voters voters, Set<Address> present) {
         boolean bare = voters.previous().isEmpty()
                 && present.size() == voters.current().size() / 2 + 1;
-        return new Panel(term, seats, bare && !seats.isEmpty() && seats.size() < SEATS_TO_BIND ? present : Set.of());
+        if (!bare || seats.isEmpty() || seats.size() >= SEATS_TO_BIND) {
+            return new Panel(term, seats, Set.of());
+        }
+        Stream<Address> left =
+                living.containsAll(seats) ? Stream.of() : living.stream().map(Seat::address);
+        return new Panel(term, seats, Stream.concat(present.stream(), left).collect(toUnmodifiableSet()));
     }
 
     /**
@@ -143,13 +151,36 @@ public record Panel(long term, Set<Seat> seats, Set<Address> core) {
         return seats.stream().filter(counts).count() > seats.size() / 2;
     }
 
-    /** Whether nothing is confirmed without this gateway, unless any witnesses that {@link #canTell} include one that has seen it. */
-    public boolean answersFor(Address gateway) {
-        return core.isEmpty() ? seats.size() > 1 : core.contains(gateway);
+    /** Whether these nodes keep the word that the core has given. */
+    boolean honoursCore(Set<Address> gateways, Predicate<Seat> agrees) {
+        return gateways.containsAll(gatewaysOfCore()) || seatsOfCore().stream().allMatch(agrees);
     }
 
-    /** What is confirmed without the core has reached every seat. */
-    public boolean canTell(Predicate<Seat> heard) {
-        return core.isEmpty() ? hasMajority(heard) : seats.stream().anyMatch(heard);
+    /**
+     * Whether every {@link Quorum} has one of these nodes, so that together they know of all that is confirmed, and can keep any leader
+     * from confirming more. Of a panel that binds it takes a majority, which outlasts as many forgetful witnesses as a commit does.
+     *
+     * @param voters counts the old and the new together while one is being replaced, and is even only then
+     */
+    public boolean isGuardedBy(Set<Address> gateways, int voters, Predicate<Seat> heard) {
+        if (binds()) {
+            return hasMajority(heard);
+        }
+        if (gateways.size() > voters / 2 || (isPair() && hasMajority(heard))) {
+            return true;
+        }
+        // A quorum that lacks a seat lacks at most one gateway.
+        return (gateways.size() > 1 && voters % 2 == 1 && seats.stream().anyMatch(heard))
+                || (!Collections.disjoint(gateways, gatewaysOfCore())
+                        && seatsOfCore().stream().anyMatch(heard));
+    }
+
+    private Set<Address> gatewaysOfCore() {
+        return Sets.difference(core, seats.stream().map(Seat::address).collect(toUnmodifiableSet()));
+    }
+
+    private Set<Seat> seatsOfCore() {
+        Set<Seat> named = Sets.filter(seats, seat -> core.contains(seat.address));
+        return named.isEmpty() ? seats : named;
     }
 }

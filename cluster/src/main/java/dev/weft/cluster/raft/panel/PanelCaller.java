@@ -79,6 +79,14 @@ public final class PanelCaller {
         return current.size() == workers.size() && !current.containsValue(false);
     }
 
+    /** What the seat would say to a leader to whom it has no objection, if its disk takes writes. */
+    public Quorum.Word probe(Seat seat) {
+        Peer witness = placeOf(seat);
+        Promise look = new Promise(clusterId.get(), seat.token(), 0, Promise.NO_BALLOT, List.of());
+        return answerIn(limit.call(witness.address(), () -> rpc.call(witness, WitnessSeat.PROBE, look, TIMEOUT)))
+                .assent();
+    }
+
     /** A promise of term 0 only looks. */
     public Answer promise(Seat seat, long term) {
         return promise(seat, term, Promise.NO_BALLOT);

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * {@link Panel}. Any of the gateways may have forgotten, but two such quorums share a witness.
  *
  * <p>A panel of one or two may lack a seat, if at most one gateway is missing too. That makes four of six, or five of seven, which
- * share two nodes, or three. Unless all gateways agree, the seat must be unable to answer, and the panel's core must be there.
+ * share two nodes, or three. Unless all gateways agree, the seat must be unable to answer, and the panel's core must be honoured.
  *
  * @param panels the last that is known to be committed, and all later ones in the log. Each must be satisfied, as both
  *     sets of voters must be while those change
@@ -83,7 +83,7 @@ public record Quorum(Voters voters, List<Panel> panels) {
                 || (mayLack
                         && lacking == vacant + said.getOrDefault(Word.SILENT, 0L)
                         && Sets.difference(voters.current(), gateways).size() <= 1
-                        && gateways.containsAll(panel.core()));
+                        && panel.honoursCore(gateways, seat -> words.get(seat) == Word.AGREES));
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.weft.cluster.raft.panel;
 
 import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.DurableFiles;
+import dev.weft.cluster.catalog.CatalogRetries;
 import dev.weft.cluster.raft.call.Incarnations;
 import dev.weft.cluster.raft.call.Incarnations.Incarnation;
 import dev.weft.cluster.raft.log.EntryId;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +43,9 @@ public final class WitnessSeat {
 
     /** Returns what the witness remembered before. A promise of term 0 only looks. */
     static final Endpoint<Promise, Reply> PROMISE = new Endpoint<>("witness.promise", Promise.class, Reply.class);
+
+    /** Only looks, but fails while the disk takes no writes. */
+    static final Endpoint<Promise, Reply> PROBE = new Endpoint<>("witness.probe", Promise.class, Reply.class);
 
     /** Returns what the witness remembers afterwards. */
     public static final Endpoint<Showing, Reply> RECORD = new Endpoint<>("witness.record", Showing.class, Reply.class);
@@ -127,6 +132,9 @@ public final class WitnessSeat {
     private volatile boolean current;
     private boolean slow;
 
+    /** From when the disk counts as failed, unless a write succeeds. */
+    private volatile Optional<Deadline> failedFrom = Optional.empty();
+
     /** The election that got the last promise. */
     private long ballot = Promise.NO_BALLOT;
 
@@ -161,6 +169,13 @@ public final class WitnessSeat {
             Answer answer = promise(promise);
             return new Reply(cluster, answer, answer.vacant ? List.of() : incarnations.all());
         });
+        rpc.handle(PROBE, look -> {
+            String cluster = clusterFor(look.cluster);
+            if (failedFrom.filter(Deadline::passed).isPresent()) {
+                saveAgain(cluster);
+            }
+            return new Reply(cluster, recall(cluster, look.token), List.of());
+        });
         rpc.handle(RECORD, showing -> new Reply(clusterFor(showing.cluster), record(showing), List.of()));
     }
 
@@ -168,6 +183,10 @@ public final class WitnessSeat {
         Memory memory = memoryIn(clusterFor(""));
         save(memory);
         return new Enrolment(memory.token, start, Answer.ofSeat(memory.witnessed, current));
+    }
+
+    private synchronized void saveAgain(String cluster) throws IOException {
+        save(memoryIn(cluster));
     }
 
     synchronized boolean catchUp(CatchingUp catchingUp) throws IOException {
@@ -263,14 +282,21 @@ public final class WitnessSeat {
     private void write(Memory memory) throws IOException {
         Deadline due = Deadline.after(PanelCaller.PATIENCE);
         reservedTerm = 0;
-        if (Files.notExists(file)) {
-            DurableFiles.replace(file, encode(memory));
-        } else {
-            DurableFiles.overwrite(file, encode(memory), true);
-            if (saved == null) {
-                DurableFiles.sync(file.resolveSibling("."));
+        failedFrom = failedFrom.or(() -> Optional.of(Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE)));
+        try {
+            if (Files.notExists(file)) {
+                DurableFiles.replace(file, encode(memory));
+            } else {
+                DurableFiles.overwrite(file, encode(memory), true);
+                if (saved == null) {
+                    DurableFiles.sync(file.resolveSibling("."));
+                }
             }
+        } catch (IOException e) {
+            failedFrom = Optional.of(Deadline.after(Duration.ZERO));
+            throw e;
         }
+        failedFrom = Optional.empty();
         reservedTerm = memory.witnessed.term();
         slow = due.passed();
     }

@@ -35,10 +35,10 @@ import java.util.stream.Stream;
  * gateway knows of a commit that no log reaches. If most have restarted, all of them may be on old disks. A binding panel then
  * elects none of them, and a pair of witnesses must be heard first.
  *
- * <p><b>From witnesses</b>, if neither is possible. We need a majority that includes us and a <i>voucher</i>: a gateway that
- * has kept running, and without which nothing is confirmed unless the {@link Panel} can tell of it. So every
- * confirmed change is in the voucher's log or known to the witnesses. They also promise a later term, since an absent
- * leader may still count our lost acknowledgement.
+ * <p><b>From witnesses</b>, if neither is possible. We need a majority that includes us and a <i>voucher</i>, which is a gateway
+ * that has kept running. The vouchers and the witnesses that have kept running must {@linkplain Panel#isGuardedBy share a node with
+ * every quorum}. So every confirmed change is in a voucher's log or known to the witnesses. They all promise a later term, since an
+ * absent leader may still count our lost acknowledgement. See journal/serving-with-the-nodes-that-are-up.md.
  */
 public final class RejoinRule {
     private RejoinRule() {}
@@ -175,53 +175,74 @@ public final class RejoinRule {
     public static List<Panel> panelsToHear(ReplicaStatus self, List<ReplicaStatus> answers) {
         List<ReplicaStatus> all =
                 Stream.concat(Stream.of(self), answers.stream()).toList();
-        ReplicaStatus newest = all.stream()
-                .max(comparing(ReplicaStatus::last)
-                        .thenComparing(one -> !one.panels().getLast().seats().isEmpty()))
-                .orElseThrow();
+        ReplicaStatus newest = newestOf(all);
         List<ReplicaStatus> sound = all.stream()
                 .filter(one -> newest.voters().contains(one.address()) && !one.blank())
                 .toList();
-        boolean vouched = sound.stream()
-                .filter(one -> !one.equals(self) && one.caughtUp() && !one.unvouched())
-                .anyMatch(one -> newest.panels().stream().allMatch(panel -> panel.answersFor(one.address())));
-        // A leader in the core needs no witness, so their promise would not keep it from counting our lost
-        // acknowledgement.
-        boolean coreIsHeard = newest.panels().stream()
-                .allMatch(panel ->
-                        sound.stream().map(ReplicaStatus::address).toList().containsAll(panel.core()));
-        boolean possible = vouched
-                && coreIsHeard
-                && sound.contains(self)
+        Set<Address> vouchers = vouchers(newest.voters(), answers, 0);
+        // Those that have kept running need nothing of our disk if they are a majority.
+        boolean mayBeBlank = vouchers.size() > newest.voters().size() / 2;
+        boolean possible = !vouchers.isEmpty()
+                && newest.panels().stream()
+                        .allMatch(panel ->
+                                panel.isGuardedBy(vouchers, newest.voters().size(), _ -> true))
+                && (mayBeBlank ? newest.voters().contains(self.address()) : sound.contains(self))
                 && sound.size() > newest.voters().size() / 2
-                && all.stream()
-                        .allMatch(one ->
-                                one.clusterId().equals(self.clusterId()) && !one.knowsCommitBeyond(newest.last()));
+                && (self.clusterId().equals(newest.clusterId())
+                        || (mayBeBlank && self.clusterId().isEmpty()))
+                && answers.stream().allMatch(one -> one.clusterId().equals(newest.clusterId()))
+                && all.stream().noneMatch(one -> one.knowsCommitBeyond(newest.last()));
         return possible ? newest.panels() : List.of();
     }
 
+    /** Most of a panel that binds keep any leader from confirming, without the gateways' help. */
+    public static boolean gatewaysMustPromise(ReplicaStatus self, List<ReplicaStatus> answers) {
+        return !panelsToHear(self, answers).stream().allMatch(Panel::binds);
+    }
+
+    private static ReplicaStatus newestOf(List<ReplicaStatus> all) {
+        return all.stream()
+                .max(comparing(ReplicaStatus::last)
+                        .thenComparing(one -> !one.panels().getLast().seats().isEmpty()))
+                .orElseThrow();
+    }
+
+    private static Set<Address> vouchers(Set<Address> voters, List<ReplicaStatus> answers, long promised) {
+        return answers.stream()
+                .filter(one -> one.caughtUp() && !one.unvouched() && !one.blank() && one.term() >= promised)
+                .map(ReplicaStatus::address)
+                .filter(voters::contains)
+                .collect(toUnmodifiableSet());
+    }
+
     /**
-     * The bound's term is one that nobody has reached. It holds only once the witnesses have promised that term, and their
-     * answers to that have given a bound too.
+     * This is asked twice. The first bound's term is one that nobody has reached. The bound holds only once the gateways and the
+     * witnesses have been asked to promise that term, and their answers to that have given a bound too.
      *
-     * @param heard the answers of the witnesses in {@link #panelsToHear}, which must not be empty
+     * @param heard the answers of the witnesses in {@link #panelsToHear}
+     * @param promised that term, or 0 the first time
      */
-    public static Verdict decideByWitnesses(ReplicaStatus self, List<ReplicaStatus> answers, Map<Seat, Answer> heard) {
+    public static Verdict decideByWitnesses(
+            ReplicaStatus self, List<ReplicaStatus> answers, Map<Seat, Answer> heard, long promised) {
         List<ReplicaStatus> all =
                 Stream.concat(Stream.of(self), answers.stream()).toList();
-        LogPosition last =
-                all.stream().map(ReplicaStatus::last).max(naturalOrder()).orElseThrow();
+        ReplicaStatus newest = newestOf(all);
         long term = all.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
         List<Witnessed> witnessed =
                 heard.values().stream().map(Answer::witnessed).toList();
         if (witnessed.stream()
-                .anyMatch(one -> !last.reaches(one.last().position()) || Lineage.startOf(one.term()) > term)) {
+                .anyMatch(one -> !newest.last().reaches(one.last().position()) || Lineage.startOf(one.term()) > term)) {
             return new Wait("workers have witnessed a change that only an absent gateway has");
+        }
+        List<Panel> panels = panelsToHear(self, answers);
+        Set<Address> vouchers = vouchers(newest.voters(), answers, promised);
+        if (panels.isEmpty()) {
+            return new Wait("the gateways that have kept running have not answered");
         }
         // A witness that has restarted may be on an old disk, as we may.
         Set<Seat> current = Maps.filterValues(heard, Answer::current).keySet();
-        List<Panel> panels = panelsToHear(self, answers);
-        if (!panels.stream().allMatch(panel -> panel.canTell(current::contains))) {
+        if (!panels.stream()
+                .allMatch(panel -> panel.isGuardedBy(vouchers, newest.voters().size(), current::contains))) {
             return new Wait(
                     "a gateway is absent, and the workers at %s, which witness the commits, are absent or have restarted"
                             .formatted(Address.names(panels.stream()
@@ -229,7 +250,7 @@ public final class RejoinRule {
                                     .filter(seat -> !current.contains(seat))
                                     .map(Seat::address))));
         }
-        long promised = witnessed.stream().mapToLong(Witnessed::term).max().orElseThrow();
-        return new Bound(Math.max(term, promised) + 1, last, true);
+        long highest = witnessed.stream().mapToLong(Witnessed::term).reduce(term, Math::max);
+        return new Bound(promised == 0 ? highest + 1 : Math.max(highest, promised), newest.last(), true);
     }
 }

@@ -1,11 +1,14 @@
 package dev.weft.cluster.raft.replica;
 
+import dev.weft.cluster.base.Json;
 import dev.weft.cluster.raft.call.QuorumCaller;
 import dev.weft.cluster.raft.call.QuorumCaller.Stamp;
 import dev.weft.cluster.raft.jury.Hearing;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.log.History;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
+import java.time.Duration;
 
 /**
  * What a follower tells a leader that is about to answer a read.
@@ -15,6 +18,10 @@ import dev.weft.cluster.rpc.Endpoint;
  */
 public record Loyalty(long term, EntryId last, long synced, boolean caughtUp, Hearing.Need hearing) {
     public static final Endpoint<Stamp, Stamp> ASK = QuorumCaller.endpoint("raft.loyalty");
+
+    public static Loyalty ask(Address other, QuorumCaller quorumCaller, Duration timeout) {
+        return Json.read(quorumCaller.call(other, ASK, new byte[0], timeout).array(), Loyalty.class);
+    }
 
     /** Whether the follower knows of no later leader, and of no change that this one lacks. */
     public boolean upholds(long leaderTerm, History leader) {

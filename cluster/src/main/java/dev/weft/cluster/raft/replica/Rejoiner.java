@@ -58,7 +58,11 @@ final class Rejoiner {
     private final Lock stepping = new ReentrantLock(true);
 
     private final Map<Panel.Seat, WitnessSeat.Answer> witnesses = new HashMap<>();
-    private boolean witnessesHavePromised;
+
+    /** The term that the others are asked to promise, or 0. It stays the same, so that they depose at most one leader. */
+    private long termToPromise;
+
+    private boolean othersHavePromised;
     private volatile Optional<Permission> permission = Optional.empty();
     private volatile String reason = "it has only just started";
 
@@ -188,7 +192,7 @@ final class Rejoiner {
         return Optional.of(RecoveryAnswer.NOT_WAITING);
     }
 
-    /** The witnesses are asked for their promise only once it will help, since it deposes any leader. */
+    /** The others are asked for their promise only once it will help, since it deposes any leader. */
     private Optional<Verdict> hearWitnesses(ReplicaStatus self, List<ReplicaStatus> answers) {
         Set<Panel.Seat> seats = RejoinRule.panelsToHear(self, answers).stream()
                 .flatMap(panel -> panel.seats().stream())
@@ -196,13 +200,25 @@ final class Rejoiner {
         if (seats.isEmpty()) {
             return Optional.empty();
         }
-        Verdict verdict = RejoinRule.decideByWitnesses(self, answers, askWitnesses(seats, 0));
-        if (verdict instanceof Bound bound && !witnessesHavePromised) {
-            Verdict afterwards = RejoinRule.decideByWitnesses(self, answers, askWitnesses(seats, bound.term()));
-            witnessesHavePromised = afterwards instanceof Bound;
-            return Optional.of(witnessesHavePromised ? bound : afterwards);
+        Verdict verdict = RejoinRule.decideByWitnesses(self, answers, askWitnesses(seats, 0), 0);
+        if (verdict instanceof Bound bound && !othersHavePromised) {
+            termToPromise = termToPromise == 0 ? bound.term() : termToPromise;
+            List<ReplicaStatus> gateways =
+                    RejoinRule.gatewaysMustPromise(self, answers) ? promisesOf(answers) : answers;
+            verdict = RejoinRule.decideByWitnesses(self, gateways, askWitnesses(seats, termToPromise), termToPromise);
+            othersHavePromised = verdict instanceof Bound;
         }
         return Optional.of(verdict);
+    }
+
+    private List<ReplicaStatus> promisesOf(List<ReplicaStatus> gateways) {
+        BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
+        Map<Address, ReplicaStatus> answers = FanOut.ask(
+                gateways,
+                ReplicaStatus::address,
+                other -> replica.voter().askToPromise(other.address(), termToPromise, TIMEOUT),
+                threads);
+        return answersCount.getAsBoolean() ? List.copyOf(answers.values()) : List.of();
     }
 
     /** What a witness has said still stands against us once it is silent, but no longer counts for us. */

@@ -48,6 +48,11 @@ public final class ReplicaService {
                 (replica, in) -> replica.voter()
                         .takeLead(StartLeaderElectionRequestProto.parseFrom(in))
                         .toByteArray());
+        serve(Voter.PROMISE, (replica, in) -> {
+            replica.voter().vote(RequestVoteRequestProto.parseFrom(in));
+            return Json.toBytes(replica.status(clusterId.get()));
+        });
+        serve(Relief.COULD_LEAD, (replica, _) -> Json.toBytes(Relief.couldLead(replica)));
         serve(Loyalty.ASK, (replica, _) -> Json.toBytes(replica.loyalty()));
         serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
     }

@@ -85,6 +85,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final ColdStart coldStart = new ColdStart();
     private final BackgroundLoop loop;
     private final FolderScrubber scrubber;
+    private final Relief relief;
 
     /** The latest replica, which may have stopped. It is null until one has been opened. */
     private volatile @Nullable Opened opened;
@@ -127,6 +128,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         }
         this.loop = BackgroundLoop.start("catalog-supervisor", () -> TICK, this::tick);
         this.scrubber = new FolderScrubber(folder, () -> running().map(Opened::replica));
+        this.relief = new Relief(() -> running().map(Opened::replica));
     }
 
     /** @throws ClusterException if none is running */
@@ -476,6 +478,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         closed = true;
         loop.close();
         scrubber.close();
+        relief.close();
         if (opened != null) {
             opened.replica.close();
         }

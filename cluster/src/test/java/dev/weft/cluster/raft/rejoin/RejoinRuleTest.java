@@ -5,18 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.cluster.catalog.Lineage;
 import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.panel.Panel;
+import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
+import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.raft.rejoin.RejoinRule.Bound;
 import dev.weft.cluster.raft.rejoin.RejoinRule.Verdict;
 import dev.weft.cluster.raft.rejoin.RejoinRule.Wait;
 import dev.weft.cluster.rpc.Address;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class RejoinRuleTest {
     private static final Set<Address> FIVE = Set.of(gateway(1), gateway(2), gateway(3), gateway(4), gateway(5));
+
+    private static final Panel.Seat SEAT = new Panel.Seat("w", gateway(9), 1);
 
     @Test
     void aWorkingMajorityMustIncludeTheLeaderOfItsHighestTerm() {
@@ -35,17 +40,45 @@ final class RejoinRuleTest {
                 .isEqualTo(new Wait("no majority of the gateways is working, and there is no answer from g5:80"));
     }
 
-    /** The first gateway may lead, and still count an acknowledgement that the second has forgotten. */
+    /** The first gateway may lead, and still count an acknowledgement that the second has forgotten. It needs the third for that. */
     @Test
-    void aSingleWitnessHelpsOnlyIfAllOfTheCoreAnswer() {
-        Panel panel =
-                new Panel(3, Set.of(new Panel.Seat("w", gateway(9), 1)), Set.of(gateway(1), gateway(2), gateway(3)));
+    void aVoucherCountsOnlyOnceItHasPromised() {
+        Panel panel = new Panel(3, Set.of(SEAT), Set.of(gateway(1), gateway(2), gateway(3)));
         ReplicaStatus self = Status.ours(2, 3, 20).under(panel, false);
-        ReplicaStatus voucher = Status.ours(3, 3, 20).under(panel, true);
-        assertThat(RejoinRule.panelsToHear(self, List.of(voucher, follower(4, 3, 10))))
+        Map<Panel.Seat, Answer> heard = Map.of(SEAT, Answer.ofSeat(Witnessed.NOTHING, true));
+        List<ReplicaStatus> before = List.of(Status.ours(3, 3, 20).under(panel, true), restarted(4, 3, 10));
+        assertThat(RejoinRule.decideByWitnesses(self, before, heard, 0))
+                .isEqualTo(new Bound(4, new LogPosition(3, 20), true));
+        assertThat(RejoinRule.decideByWitnesses(self, before, heard, 4)).isInstanceOf(Wait.class);
+
+        List<ReplicaStatus> after =
+                List.of(new Status(3, "ours", 4, new LogPosition(3, 21)).under(panel, true), restarted(4, 3, 10));
+        assertThat(RejoinRule.decideByWitnesses(self, after, heard, 4))
+                .isEqualTo(new Bound(4, new LogPosition(3, 21), true));
+    }
+
+    @Test
+    void aCoreThatNamesOneOfTwoWitnessesIsToldOfOnlyByThatOne() {
+        Panel.Seat other = new Panel.Seat("v", gateway(8), 1);
+        Panel panel = new Panel(3, Set.of(SEAT, other), Set.of(gateway(1), gateway(2), gateway(3), SEAT.address()));
+        ReplicaStatus self = Status.ours(2, 3, 20).under(panel, false);
+        List<ReplicaStatus> answers = List.of(Status.ours(3, 3, 20).under(panel, true), restarted(4, 3, 10));
+        Answer current = Answer.ofSeat(Witnessed.NOTHING, true);
+        assertThat(RejoinRule.decideByWitnesses(self, answers, Map.of(SEAT, current), 0))
+                .isInstanceOf(Bound.class);
+        assertThat(RejoinRule.decideByWitnesses(self, answers, Map.of(other, current), 0))
+                .isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void aMajorityThatHasKeptRunningVouchesEvenForAnEmptyDisk() {
+        Panel pair = new Panel(3, Set.of(SEAT, new Panel.Seat("v", gateway(8), 1)), Set.of());
+        List<ReplicaStatus> running = Stream.of(2, 3, 4)
+                .map(number -> Status.ours(number, 3, 20).under(pair, true))
+                .toList();
+        assertThat(RejoinRule.decideByWitnesses(wiped(1), running, Map.of(), 0)).isInstanceOf(Bound.class);
+        assertThat(RejoinRule.panelsToHear(wiped(1), with(running.subList(0, 2), restarted(4, 3, 10))))
                 .isEmpty();
-        assertThat(RejoinRule.panelsToHear(self, List.of(voucher, follower(1, 3, 10))))
-                .containsExactly(panel);
     }
 
     @Test

@@ -50,9 +50,7 @@ final class ModelCandidate {
                     .forEach(said -> self.heardOfTerm(said.witnessed().termAfter(memory.term)));
         } else if (round.purpose == Purpose.PRE_VOTE) {
             if (self.world.voters.isMajority(round.supporting)) {
-                memory.term = memory.knownTerm() + 1;
-                memory.votedFor = Optional.of(self.address);
-                canvass(Purpose.ELECTION);
+                stand();
             }
         } else if (self.poll(round, quorum, memory.term, this::heard)) {
             self.world.note(
@@ -62,6 +60,12 @@ final class ModelCandidate {
                             : "elected");
             self.leader.begin();
         }
+    }
+
+    void stand() {
+        self.memory.term = self.memory.knownTerm() + 1;
+        self.memory.votedFor = Optional.of(self.address);
+        canvass(Purpose.ELECTION);
     }
 
     private void canvass(Purpose purpose) {

@@ -1,8 +1,10 @@
 package dev.weft.cluster.raft;
 
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.raft.ModelLog.Entry;
 import dev.weft.cluster.raft.ModelMemory.Purpose;
@@ -40,7 +42,7 @@ final class ModelGateway extends ModelNode {
     final ModelWorld world;
     ModelMemory memory = new ModelMemory();
 
-    private final ModelCandidate candidate = new ModelCandidate(this);
+    final ModelCandidate candidate = new ModelCandidate(this);
     final ModelLeader leader = new ModelLeader(this);
     private final ModelRejoiner rejoiner = new ModelRejoiner(this);
 
@@ -104,6 +106,27 @@ final class ModelGateway extends ModelNode {
                             .toList());
         }
         return new Quorum(world.voters, plants(byMajority) ? List.of(Panel.NONE) : panels());
+    }
+
+    boolean reaches(ModelNode other) {
+        return other.runs() && world.links(this, other);
+    }
+
+    /** As {@code Reach}, but it takes no time. */
+    boolean reachesAQuorumOf(List<Panel> panels) {
+        Quorum quorum = new Quorum(world.voters, panels);
+        return quorum.isMet(
+                world.gateways.stream()
+                        .filter(one -> reaches(one) && one.memory.caughtUp())
+                        .map(one -> one.address)
+                        .collect(toSet()),
+                Maps.asMap(quorum.seats(), seat -> {
+                    ModelWorker worker = world.worker(seat);
+                    if (!reaches(worker) || worker.diskFails) {
+                        return Word.SILENT;
+                    }
+                    return worker.seat().equals(seat) ? Word.AGREES : Word.VACANT;
+                }));
     }
 
     static List<Seat> inOrder(Collection<Seat> seats) {

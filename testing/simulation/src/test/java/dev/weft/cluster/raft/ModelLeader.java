@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** What a {@link ModelGateway} does while it leads, as in {@code CommitGate}, {@link ReadIndex} and {@link PanelKeeper}. */
+/** What a {@link ModelGateway} does while it leads, as in {@code CommitGate}, {@code Relief}, {@link ReadIndex} and {@link PanelKeeper}. */
 final class ModelLeader {
     private static final int HEARTBEAT = 5;
     private static final int ENTRIES_AT_ONCE = 12;
@@ -70,11 +70,29 @@ final class ModelLeader {
         if (isReady() && world.random.nextDouble() < world.keeperRate) {
             keepPanel();
         }
+        if (self.memory.clock % ModelGateway.WINDOW == 0 && !self.plants(Plant.LEADER_WITHOUT_WITNESSES_STAYS)) {
+            seekRelief();
+        }
         self.others().forEach(this::replicate);
         confirm();
         if (isReady()) {
             read();
         }
+    }
+
+    private void seekRelief() {
+        if (self.panels().stream().allMatch(panel -> panel.seats().isEmpty()) || self.reachesAQuorumOf(self.panels())) {
+            return;
+        }
+        self.others().stream()
+                .filter(other -> self.reaches(other) && other.memory.caughtUp() && !other.memory.leads)
+                .filter(other -> other.memory.log.last().reaches(self.memory.log.last()))
+                .filter(other -> other.reachesAQuorumOf(other.panels()))
+                .findFirst()
+                .ifPresent(other -> {
+                    self.world.note(self, "handed the lead over");
+                    other.candidate.stand();
+                });
     }
 
     private Set<Address> answeredWithin(int ticks) {
@@ -101,7 +119,7 @@ final class ModelLeader {
             return;
         }
         List<ModelWorker> well = self.world.workers.stream()
-                .filter(worker -> worker.runs() && worker.side == self.side && !worker.diskFails)
+                .filter(worker -> self.reaches(worker) && !worker.diskFails && worker.unseenUntil <= self.world.now)
                 .toList();
         List<Member> chosen = Panel.choose(
                 Stream.concat(
@@ -121,14 +139,22 @@ final class ModelLeader {
         List<Member> members =
                 self.world.workers.stream().map(ModelWorker::member).toList();
         Set<Seat> filled = shrinks ? seats : panels.getFirst().fillUp(seats, members, self.world.voters);
-        Panel wanted = Panel.of(self.memory.term, filled, self.world.voters, present);
-        if (!wanted.isSameAs(panels.getFirst()) && self.world.keeperNames.test(wanted)) {
+        Set<Seat> living = self.plants(Plant.CORE_NAMES_NO_WITNESS) ? filled : seats;
+        Panel wanted = Panel.of(self.memory.term, filled, living, self.world.voters, present);
+        if (!wanted.isSameAs(panels.getFirst()) && self.world.keeperNames.test(wanted) && isAnswered(wanted)) {
             self.world.note(
                     self,
                     "named a panel of %d%s"
                             .formatted(filled.size(), wanted.core().isEmpty() ? "" : " and a core"));
             write(Optional.of(wanted));
         }
+    }
+
+    private boolean isAnswered(Panel wanted) {
+        Panel current = self.panelsInLog().getFirst();
+        return !self.world.keeperKnows
+                || self.reachesAQuorumOf(
+                        self.plants(Plant.KEEPER_NAMES_A_SILENT_PANEL) ? List.of(current) : List.of(current, wanted));
     }
 
     /** Makes a call unless one to that gateway or seat is under way, and gives up one that has taken too long. */
@@ -238,7 +264,7 @@ final class ModelLeader {
                 && (memory.commit >= current.get().readIndex || self.plants(Plant.READS_AT_THE_LEADERS_COMMIT))) {
             self.world.read(self, memory.commit, current.get().confirmedAtStart);
             for (ModelWorker worker : self.world.workers) {
-                if (memory.commit >= current.get().lastAtStart && worker.runs() && worker.side == self.side) {
+                if (memory.commit >= current.get().lastAtStart && self.reaches(worker)) {
                     worker.catchUp(
                             current.get().worldTime,
                             memory.log.entryAt(memory.commit).orElseThrow());

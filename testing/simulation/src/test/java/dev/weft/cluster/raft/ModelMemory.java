@@ -34,7 +34,8 @@ final class ModelMemory {
     boolean leads;
     long ledTerm;
     boolean mayBeForced;
-    boolean witnessesHavePromised;
+    long termToPromise;
+    boolean othersHavePromised;
     final VoterGate gate = new VoterGate();
     private final List<Consumer<VoterGate>> gateChanges = new ArrayList<>();
 
@@ -138,7 +139,8 @@ final class ModelMemory {
         copy.leaderHeardAt = leaderHeardAt;
         copy.leads = leads;
         copy.ledTerm = ledTerm;
-        copy.witnessesHavePromised = witnessesHavePromised;
+        copy.termToPromise = termToPromise;
+        copy.othersHavePromised = othersHavePromised;
         gateChanges.forEach(copy::changeGate);
         copy.round = round.map(Round::copy);
         copy.next.putAll(next);

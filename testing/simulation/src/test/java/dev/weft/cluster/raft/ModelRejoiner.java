@@ -2,6 +2,7 @@ package dev.weft.cluster.raft;
 
 import dev.weft.cluster.raft.ModelMemory.Purpose;
 import dev.weft.cluster.raft.ModelMemory.Round;
+import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
@@ -48,6 +49,10 @@ final class ModelRejoiner {
         memory.round = Optional.empty();
         ReplicaStatus own = round.statuses.getFirst();
         List<ReplicaStatus> answers = round.statuses.subList(1, round.statuses.size());
+        if (round.promisedTerm > 0) {
+            heardPromises(round, own, answers);
+            return;
+        }
         Verdict verdict = RejoinRule.decide(own, answers, false);
         if (round.purpose == Purpose.ASK_WITNESSES) {
             if (!(verdict instanceof Provisional provisional)) {
@@ -72,17 +77,23 @@ final class ModelRejoiner {
                     && RejoinRule.decide(own, answers, true) instanceof Bound bound) {
                 memory.changeGate(gate -> gate.learnByForce(bound, Instant.EPOCH));
             }
-        } else if (!everyoneAnswered && !RejoinRule.panelsToHear(own, answers).isEmpty()) {
-            askWitnesses(round.statuses, 0);
+        } else if (!everyoneAnswered && !seatsToHear(own, answers).isEmpty()) {
+            ask(seatsToHear(own, answers), round.statuses, 0);
         }
     }
 
-    private void askWitnesses(List<ReplicaStatus> statuses, long term) {
-        List<Panel> panels = RejoinRule.panelsToHear(statuses.getFirst(), statuses.subList(1, statuses.size()));
-        ask(new Quorum(self.world.voters, panels).seats(), statuses, term);
+    private Set<Seat> seatsToHear(ReplicaStatus own, List<ReplicaStatus> answers) {
+        List<Panel> panels = RejoinRule.panelsToHear(own, answers);
+        boolean coreIsAbsent = self.plants(Plant.REJOINS_ONLY_IF_ALL_OF_THE_CORE_ANSWER)
+                && self.others().stream()
+                        .filter(other ->
+                                answers.stream().noneMatch(one -> one.address().equals(other.address)))
+                        .anyMatch(absent ->
+                                panels.stream().anyMatch(panel -> panel.core().contains(absent.address)));
+        return coreIsAbsent ? Set.of() : new Quorum(self.world.voters, panels).seats();
     }
 
-    private void ask(Set<Seat> seats, List<ReplicaStatus> statuses, long term) {
+    private Round ask(Set<Seat> seats, List<ReplicaStatus> statuses, long term) {
         Round started = self.begin(Purpose.ASK_WITNESSES);
         started.statuses.addAll(statuses);
         started.promisedTerm = term;
@@ -98,18 +109,53 @@ final class ModelRejoiner {
                         (round, said) -> round.answers.put(seat, said));
             }
         }
+        return started;
     }
 
     private void heardWitnesses(Round round, ReplicaStatus own, List<ReplicaStatus> answers) {
-        if (RejoinRule.decideByWitnesses(own, answers, round.answers) instanceof Bound bound) {
-            if (round.promisedTerm > 0) {
-                self.memory.witnessesHavePromised = true;
-                learn(new Bound(round.promisedTerm, bound.last(), true), "rejoined by witnesses");
-            } else if (self.memory.witnessesHavePromised || self.plants(Plant.REJOINS_WITHOUT_THEIR_PROMISE)) {
+        ModelMemory memory = self.memory;
+        if (self.plants(Plant.RUNNING_MAJORITY_VOUCHES_FOR_NOBODY)
+                && RejoinRule.panelsToHear(own, answers).stream()
+                        .anyMatch(panel -> panel.core().isEmpty() && !panel.hasMajority(round.answers::containsKey))) {
+            return;
+        }
+        if (RejoinRule.decideByWitnesses(own, answers, round.answers, 0) instanceof Bound bound) {
+            if (memory.othersHavePromised || self.plants(Plant.REJOINS_WITHOUT_THEIR_PROMISE)) {
                 learn(bound, "rejoined by witnesses");
             } else {
-                askWitnesses(round.statuses, bound.term());
+                memory.termToPromise = memory.termToPromise == 0 ? bound.term() : memory.termToPromise;
+                askForPromises(own, answers, memory.termToPromise);
             }
+        }
+    }
+
+    private void askForPromises(ReplicaStatus own, List<ReplicaStatus> answers, long term) {
+        Round started = ask(seatsToHear(own, answers), List.of(own), term);
+        if (!RejoinRule.gatewaysMustPromise(own, answers)) {
+            started.statuses.addAll(answers);
+            return;
+        }
+        for (ModelGateway other : self.others()) {
+            if (answers.stream().anyMatch(one -> one.address().equals(other.address))) {
+                self.ask(
+                        started,
+                        other,
+                        () -> {
+                            if (!self.plants(Plant.VOUCHERS_PROMISE_NOTHING)) {
+                                other.vote(self.address, term, LogPosition.NONE, true);
+                            }
+                            return Optional.of(other.status());
+                        },
+                        (round, status) -> round.statuses.add(status));
+            }
+        }
+    }
+
+    private void heardPromises(Round round, ReplicaStatus own, List<ReplicaStatus> answers) {
+        long promised = self.plants(Plant.VOUCHERS_PROMISE_NOTHING) ? 0 : round.promisedTerm;
+        if (RejoinRule.decideByWitnesses(own, answers, round.answers, promised) instanceof Bound bound) {
+            self.memory.othersHavePromised = true;
+            learn(bound, "rejoined by witnesses");
         }
     }
 

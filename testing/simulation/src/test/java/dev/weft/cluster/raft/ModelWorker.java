@@ -24,6 +24,10 @@ final class ModelWorker extends ModelNode {
     boolean draining;
     int syncTicks;
     boolean diskFails;
+
+    /** Until then the leader takes it for dead, as it does one that answers but sends no heartbeats yet. */
+    long unseenUntil;
+
     private long syncedAt;
 
     ModelWorker(String name, ModelWorld world) {

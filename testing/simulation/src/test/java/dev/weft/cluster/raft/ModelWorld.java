@@ -10,6 +10,7 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.simulation.machine.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,9 @@ final class ModelWorld {
     /** Every entry that any gateway has ever taken for committed. */
     final List<ModelLog.Entry> confirmed = new ArrayList<>();
 
+    /** The pairs of nodes between which nothing passes, although they are on one side. */
+    final Set<Set<ModelNode>> cuts = new HashSet<>();
+
     double lossRate;
     double lateRate;
     double writeRate = 0.1;
@@ -40,6 +44,9 @@ final class ModelWorld {
 
     /** The panels that the keeper gets round to naming. */
     Predicate<Panel> keeperNames = _ -> true;
+
+    /** Whether the answers that the keeper gets before it names a panel are still true. Safety must not rest on that. */
+    boolean keeperKnows;
 
     /** Whether a leader without a majority steps down. One that was paused answers for a moment before it notices. */
     boolean leadersGiveUp = true;
@@ -109,8 +116,12 @@ final class ModelWorld {
                                 answer -> send(to, from, Math.max(now, to.answersAt), () -> onAnswer.accept(answer))));
     }
 
+    boolean links(ModelNode one, ModelNode other) {
+        return one.equals(other) || (one.side == other.side && (cuts.isEmpty() || !cuts.contains(Set.of(one, other))));
+    }
+
     private void send(ModelNode from, ModelNode to, long sentAt, Runnable delivery) {
-        if (from.side == to.side && random.nextDouble() >= lossRate) {
+        if (links(from, to) && random.nextDouble() >= lossRate) {
             int delay = random.nextDouble() < lateRate ? random.nextInt(random.nextBoolean() ? 12 : 150) : 0;
             messages.add(new Message(sentAt + 1 + delay, nextNumber(), to, delivery));
         }

@@ -96,6 +96,7 @@ final class WitnessSchedule {
     private final Map<ModelGateway, Lapse> lapses = new HashMap<>();
     private final List<Fault> faults = new ArrayList<>();
     private Optional<Hardship> hardship = Optional.empty();
+    private Optional<Outages> outages = Optional.empty();
     private boolean mostHaveForgotten;
 
     private WitnessSchedule(long seed, Plant plant, Breach breach) {
@@ -154,6 +155,14 @@ final class WitnessSchedule {
         return schedule.world.events;
     }
 
+    /** The same with cuts between particular nodes and a leader that misjudges, and then under the manual's rule of liveness. */
+    static Map<String, Integer> runWithOutages(long seed, Plant plant, Breach breach) {
+        WitnessSchedule schedule = new WitnessSchedule(seed, plant, breach);
+        schedule.outages = Optional.of(new Outages(schedule.world)).filter(_ -> schedule.world.gateways.size() > 1);
+        schedule.run();
+        return schedule.world.events;
+    }
+
     private void run() {
         awaitService("at first");
         world.lossRate = pick(List.of(0.0, 0.0, 0.03, 0.15));
@@ -174,6 +183,7 @@ final class WitnessSchedule {
         world.writeRate = 0.1;
         Stream.of(Fault.HEAL, Fault.WAKE_GATEWAYS, Fault.WAKE_WORKERS).forEach(this::strike);
         hardship.ifPresent(Hardship::mendDisks);
+        outages.ifPresent(Outages::mend);
         if (hardship.filter(Hardship::mayLoseAllWorkersAndSomeGateways).isPresent()) {
             if (!serves()) {
                 new ModelOperator(world).recoverUntil(this::serves);
@@ -186,7 +196,9 @@ final class WitnessSchedule {
             return;
         }
         awaitService("after the faults");
-        if (world.gateways.size() > 1) {
+        if (outages.isPresent()) {
+            outages.get().pileUp();
+        } else if (world.gateways.size() > 1) {
             hardship.ifPresentOrElse(Hardship::loseTheLeaderBesideSlowDisks, this::loseAMinorityAndRestartAnother);
         }
     }
@@ -260,6 +272,7 @@ final class WitnessSchedule {
     private void tick() {
         world.tick();
         hardship.ifPresent(Hardship::tick);
+        outages.ifPresent(Outages::tick);
         lapses.entrySet().removeIf(lapse -> hasCaughtUp(lapse.getKey(), lapse.getValue()));
     }
 

@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.weft.cluster.raft.WitnessSchedule.Breach;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Witnessed;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.simulation.machine.Seeds;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +73,112 @@ final class WitnessSimulationTest {
                 36, Plant.SIXTH_VOTE_ENDS_WITH_ITS_WORKER, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
         assertThatSomeScheduleFails(
                 8999, Plant.VOTES_OF_FORKED_LOGS_COUNT, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE, 400", "MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL, 50", "TWO_RESUMED_BESIDE_A_PAIR, 50"})
+    void aCommitFollowsWheneverTheManualPromisesOne(Breach harmless, int count) {
+        assertThat(Seeds.run(Seeds.count(count), seed -> WitnessSchedule.runWithOutages(seed, Plant.NONE, harmless)))
+                .containsKeys("served as promised", "stopped as the manual allows", "handed the lead over");
+    }
+
+    /** Each search begins at a seed that shows it, until the model is changed. */
+    @ParameterizedTest
+    @CsvSource({
+        "LEADER_WITHOUT_WITNESSES_STAYS, 0",
+        "KEEPER_NAMES_A_SILENT_PANEL, 432",
+        "REJOINS_ONLY_IF_ALL_OF_THE_CORE_ANSWER, 6",
+        "RUNNING_MAJORITY_VOUCHES_FOR_NOBODY, 134",
+        "CORE_NAMES_NO_WITNESS, 589"
+    })
+    void theManualsPromiseNeedsEachRule(Plant plant, long firstSeed) {
+        assertThatThrownBy(() -> LongStream.range(firstSeed, firstSeed + SEARCH_MAX)
+                        .forEach(seed -> WitnessSchedule.runWithOutages(seed, plant, Breach.NONE)))
+                .hasMessageContaining("no commit follows");
+    }
+
+    @Test
+    @KnownBug(value = "some-stops-cannot-be-told-from-a-loss", failsWith = "most of the old panel serve")
+    void aPanelThatWasLoggedWithDeadSeatsGivesWay() {
+        assertThat(commitsSoon(withALoggedPanelOfDeadSeats(0)))
+                .as("most of the old panel serve")
+                .isTrue();
+    }
+
+    @Test
+    void aRecoveryEndsTheStopUnderAPanelOfDeadSeats() {
+        for (long seed = 0; seed < 20; seed++) {
+            ModelWorld world = withALoggedPanelOfDeadSeats(seed);
+            List<ModelLog.Entry> confirmed = List.copyOf(world.confirmed);
+            new ModelOperator(world).recoverUntil(() -> commitsSoon(world));
+            assertThat(world.confirmed).startsWith(confirmed.toArray(ModelLog.Entry[]::new));
+        }
+    }
+
+    private static ModelWorld withALoggedPanelOfDeadSeats(long seed) {
+        ModelWorld world = new ModelWorld(new Random(seed), Plant.NONE, 3, 5);
+        world.runUntil(() -> world.confirmed.size() > 20);
+        world.workers.subList(0, 2).forEach(worker -> worker.up = false);
+        world.workers.subList(2, 4).forEach(worker -> worker.unseenUntil = world.now + 100);
+        long end = world.now + 200;
+        world.runUntil(() -> world.now == end);
+        return world;
+    }
+
+    private static boolean commitsSoon(ModelWorld world) {
+        int confirmed = world.confirmed.size();
+        long end = world.now + 2000;
+        world.runUntil(() -> world.confirmed.size() > confirmed || world.now == end);
+        return world.confirmed.size() > confirmed;
+    }
+
+    @Test
+    void theVouchersPromiseAtARestartIsNeeded() {
+        LongStream.range(0, 10).forEach(seed -> restartTwoWhoseAcknowledgementsStillCount(seed, Plant.NONE));
+        assertThatThrownBy(() -> LongStream.range(0, 10)
+                        .forEach(seed ->
+                                restartTwoWhoseAcknowledgementsStillCount(seed, Plant.VOUCHERS_PROMISE_NOTHING)))
+                .hasMessageContaining("confirmed");
+    }
+
+    /** No search has found this order. Of five gateways, a leader outside the core needs only the voucher, and no witness. */
+    private static void restartTwoWhoseAcknowledgementsStillCount(long seed, Plant plant) {
+        ModelWorld world = new ModelWorld(new Random(seed), plant, 5, 1);
+        ModelGateway leader = world.gateways.get(0);
+        List<ModelGateway> restarted = world.gateways.subList(1, 3);
+        ModelGateway voucher = world.gateways.get(3);
+        ModelGateway fifth = world.gateways.get(4);
+        ModelWorker witness = world.workers.getFirst();
+        world.runUntil(() -> leader.memory.commit > 5);
+        leader.side = 1;
+        fifth.side = 1;
+        world.runUntil(
+                () -> voucher.panels().stream().allMatch(panel -> panel.core().contains(voucher.address)));
+        world.keeperRate = 0;
+        world.leadersGiveUp = false;
+        leader.side = 0;
+        fifth.side = 0;
+        while (!leader.memory.leads) {
+            leader.others().stream().filter(other -> other.memory.leads).forEach(ModelGateway::stepDown);
+            long confirmed = world.confirmed.size();
+            world.runUntil(() -> leader.memory.commit > confirmed + 2);
+        }
+
+        Map<ModelGateway, ModelMemory> oldDisks = Maps.toMap(restarted, one -> one.memory.boot());
+        List.of(voucher, fifth, witness).forEach(node -> node.side = 1);
+        world.runUntil(() -> restarted.stream()
+                .allMatch(one -> leader.memory.synced.get(one.address)
+                        > voucher.memory.log.last().index() + 3));
+        oldDisks.forEach((gateway, disk) -> {
+            gateway.memory = disk;
+            gateway.side = 1;
+        });
+        fifth.side = 2;
+        world.runUntil(() -> restarted.stream().noneMatch(one -> one.memory.gate.isShut()));
+        voucher.side = 0;
+        fifth.side = 1;
+        long end = world.now + 500;
+        world.runUntil(() -> world.now == end);
     }
 
     /** The control leaves out a rule, or breaks an assumption. */
