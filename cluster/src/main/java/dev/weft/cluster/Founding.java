@@ -54,7 +54,7 @@ final class Founding {
 
     /** Why this gateway begins no catalog. It continues a sentence after "because". */
     synchronized Optional<String> obstacle() {
-        return ordered ? Optional.empty() : objection().or(() -> Optional.of(FoundingNotice.REASON));
+        return ordered ? Optional.empty() : objection().or(() -> Optional.of(StartNotice.UNFOUNDED.brief()));
     }
 
     private synchronized void order() {

@@ -3,7 +3,6 @@ package dev.weft.cluster;
 import com.google.common.io.Closer;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.Clock;
-import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.CatalogUnavailable;
 import dev.weft.cluster.catalog.RemoteCatalog;
@@ -38,7 +37,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -169,26 +167,18 @@ final class NetworkNode implements ClusterNode {
         return replicated;
     }
 
-    /** An empty gateway shows the notice only once it has heard all the others, of which any might have had the catalog. */
+    /** An empty gateway asks to be founded only once it has heard all the others, of which any might have had the catalog. */
     private void joinAsGateway(ClusterJoiner joiner, RaftCatalog replicated) {
-        AtomicReference<Registration> notice = new AtomicReference<>();
-        Runnable withdraw = () -> Optional.ofNullable(notice.getAndSet(null)).ifPresent(Registration::close);
-        try {
+        try (var waiting = new WaitingGateway(settings.startNotice(), location, replicated)) {
             joiner.join(replicated, () -> {
-                replicated.claimVote(settings.gateways());
                 Optional<String> reason =
                         replicated.whyNotAnswering().filter(_ -> clusterId().isEmpty());
-                if (reason.isEmpty() || !reason.equals(founding.obstacle())) {
-                    withdraw.run();
-                } else if (notice.get() == null) {
-                    notice.set(settings.foundingNotice().show(location.address(), location.bindAddress()));
-                }
+                waiting.update(reason.isPresent() && reason.equals(founding.obstacle()));
+                replicated.claimVote(settings.gateways());
                 if (reason.isPresent()) {
                     throw new CatalogUnavailable("This gateway is not answering, because " + reason.get());
                 }
             });
-        } finally {
-            withdraw.run();
         }
     }
 

@@ -31,7 +31,7 @@ public record NodeSettings(
         Secret secret,
         Encryption encryption,
         JoinCondition joinCondition,
-        FoundingNotice foundingNotice) {
+        StartNotice startNotice) {
     public static Builder builder(Path directory, List<Address> gateways, int port) {
         return new Builder(directory, gateways, port);
     }
@@ -63,7 +63,7 @@ public record NodeSettings(
         private Secret secret = Secret.NONE;
         private Encryption encryption = Encryption.UNASKED;
         private JoinCondition joinCondition = (_, _) -> {};
-        private FoundingNotice foundingNotice = (_, _) -> () -> {};
+        private StartNotice startNotice = (_, _, _) -> () -> {};
 
         private Builder(Path directory, List<Address> gateways, int port) {
             this.directory = directory;
@@ -122,8 +122,8 @@ public record NodeSettings(
             return this;
         }
 
-        public Builder foundingNotice(FoundingNotice foundingNotice) {
-            this.foundingNotice = foundingNotice;
+        public Builder startNotice(StartNotice startNotice) {
+            this.startNotice = startNotice;
             return this;
         }
 
@@ -141,7 +141,7 @@ public record NodeSettings(
                     secret,
                     encryption,
                     joinCondition,
-                    foundingNotice);
+                    startNotice);
         }
     }
 }

@@ -322,6 +322,26 @@ final class AbsentGatewayTest {
     }
 
     @Test
+    void aGatewayThatStartsWhileMostWitnessesAreAbsentTellsItsClientsWhy() {
+        start(3);
+        int follower = (cluster.awaitLeaderAmong(0, 1, 2) + 1) % 3;
+        cluster.stop(3, 4, follower);
+        cluster.launch(follower);
+        await(
+                "its notice",
+                () -> cluster.noticeOf(follower)
+                        .filter(notice -> notice.full()
+                                        .contains(cluster.address(3).toString())
+                                && notice.brief().contains("witnesses")
+                                && !notice.brief().contains(cluster.address(3).host()))
+                        .isPresent());
+
+        cluster.start(3);
+        assertThat(cluster.get(follower, "key")).contains("old");
+        assertThat(cluster.noticeOf(follower)).isEmpty();
+    }
+
+    @Test
     void aWitnessThatHasLostItsFileGetsANewSeat() throws IOException {
         start(1);
         String before = cluster.panelAt(0).findPath("token").asText();

@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -49,6 +50,7 @@ public final class TestCluster implements AutoCloseable {
     private final Path root;
     private final TestPorts ports = TestPorts.claim();
     private final Map<Integer, Launch> launches = new ConcurrentHashMap<>();
+    private final Map<Integer, Supplier<StartNotice.Reason>> notices = new ConcurrentHashMap<>();
     private volatile List<Address> gateways;
     private volatile BiPredicate<Integer, Integer> blocked = (_, _) -> false;
     private volatile BiPredicate<Integer, String> withheld = (_, _) -> false;
@@ -98,7 +100,16 @@ public final class TestCluster implements AutoCloseable {
     NodeSettings.Builder settings(int number) {
         return NodeSettings.builder(directory(number), gateways, address(number).port())
                 .secret(SECRET)
-                .encrypt(true);
+                .encrypt(true)
+                .startNotice((_, _, reason) -> {
+                    notices.put(number, reason);
+                    return () -> notices.remove(number);
+                });
+    }
+
+    /** What a gateway that has not joined yet tells its clients. */
+    Optional<StartNotice.Reason> noticeOf(int number) {
+        return Optional.ofNullable(notices.get(number)).map(Supplier::get);
     }
 
     /** Begins to start nodes, which may have to wait for others. */

@@ -135,6 +135,11 @@ public interface Catalog {
         return false;
     }
 
+    /** On a gateway, what it knows to keep the catalog from answering. It continues a sentence after "because". */
+    default Optional<String> whyUnavailable() {
+        return Optional.empty();
+    }
+
     /** On a gateway that takes part in the catalog, how many gateways have a vote. Elsewhere it is zero. */
     default int voterCount() {
         return 0;

@@ -49,6 +49,13 @@ public final class CatalogRetries {
         }
     }
 
+    /** What follows {@link #NO_MAJORITY} in the error of a caller that gives up without a call. */
+    public static String reasonOf(Catalog catalog) {
+        return catalog.whyUnavailable()
+                .map(why -> reasonIn(new GatewayNotAnswering(why)))
+                .orElse("");
+    }
+
     private static String reasonIn(ClusterException e) {
         if (e instanceof RemoteFailure remote && remote.is(GatewayNotAnswering.class)) {
             return ". Another node says: " + e.getMessage();

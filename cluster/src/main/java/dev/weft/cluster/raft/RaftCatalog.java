@@ -35,6 +35,7 @@ import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.RemoteFailure;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
+import dev.weft.cluster.rpc.Unreachable;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +53,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog on a gateway. Commits go to the leader; reads are served from the local replica, behind a barrier. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
@@ -207,9 +209,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private Void catchUpWithLeader(Deadline deadline, Deadline patience) throws InterruptedException {
         Address leader = leadership.requireLeader();
         Replica replica = replica();
-        LogPosition lastCommit = leader.equals(self)
-                ? leadership.readIndex()
-                : rpc.call(Peer.at(leader), LAST_COMMIT, null, deadline.remainingUpTo(Leadership.TIMEOUT));
+        LogPosition lastCommit =
+                leader.equals(self) ? leadership.readIndex() : call(leader, LAST_COMMIT, null, deadline);
         replica.awaitApplied(lastCommit, outwaitPanel(leader, lastCommit, deadline, patience));
         replica.gate().vouchedFor();
         replica.coldStart().end();
@@ -239,9 +240,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     private boolean awaitsWitnessesDisks(Address leader, Deadline deadline) throws InterruptedException {
         try {
-            return leader.equals(self)
-                    ? leadership.awaitsWitnessesDisks()
-                    : rpc.call(Peer.at(leader), AWAITS_DISKS, null, deadline.remainingUpTo(Leadership.TIMEOUT));
+            return leader.equals(self) ? leadership.awaitsWitnessesDisks() : call(leader, AWAITS_DISKS, null, deadline);
         } catch (ClusterException _) {
             return false;
         }
@@ -287,9 +286,24 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             return leadership.reign().submit(id, transaction, Deadline.after(deadline.remainingUpTo(SUBMIT_WAIT)));
         }
         RpcMessage<String> request = new RpcMessage<>(id, ByteBuffer.wrap(transaction));
-        return Optional.ofNullable(
-                rpc.exchange(Peer.at(leader), SUBMIT, request, deadline.remainingUpTo(Leadership.TIMEOUT))
-                        .value());
+        return Optional.ofNullable(exchange(leader, SUBMIT, request, deadline).value());
+    }
+
+    private <Q, R> R call(Address leader, Endpoint<Q, R> endpoint, @Nullable Q request, Deadline deadline) {
+        return exchange(leader, endpoint, RpcMessage.of(request), deadline).value();
+    }
+
+    /** A leader may wait for silent witnesses for as long as we wait for it. */
+    private <Q, R> RpcMessage<R> exchange(
+            Address leader, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Deadline deadline) {
+        try {
+            return rpc.exchange(Peer.at(leader), endpoint, request, deadline.remainingUpTo(Leadership.TIMEOUT));
+        } catch (Unreachable e) {
+            throw supervisor
+                    .whyLeaderWaits()
+                    .<ClusterException>map(GatewayNotAnswering::new)
+                    .orElse(e);
+        }
     }
 
     @Override
@@ -303,9 +317,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 () -> panelSlowUntil,
                 _ -> CatalogRetries.repeat(deadline -> {
                     Address leader = leadership.requireLeader();
-                    return leader.equals(self)
-                            ? leadership.settleUpTo(moment)
-                            : rpc.call(Peer.at(leader), SETTLE, moment, deadline.remainingUpTo(Leadership.TIMEOUT));
+                    return leader.equals(self) ? leadership.settleUpTo(moment) : call(leader, SETTLE, moment, deadline);
                 }));
     }
 
@@ -315,11 +327,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             Address leader = leadership.requireLeader();
             return leader.equals(self)
                     ? leadership.leaversWaitFor(leavers, staying)
-                    : Optional.ofNullable(rpc.call(
-                            Peer.at(leader),
-                            MAY_LEAVE,
-                            new Leaving(leavers, staying),
-                            deadline.remainingUpTo(Leadership.TIMEOUT)));
+                    : Optional.ofNullable(call(leader, MAY_LEAVE, new Leaving(leavers, staying), deadline));
         });
     }
 
@@ -339,6 +347,13 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     /** Why this gateway takes no part in the catalog, if it does not. It continues a sentence after "because". */
     public Optional<String> whyNotAnswering() {
         return supervisor.whyNotAnswering();
+    }
+
+    @Override
+    public Optional<String> whyUnavailable() {
+        return whyNotAnswering()
+                .or(() -> Timeline.doubtIn(latest()).map(Timeline.Doubt::reason))
+                .or(supervisor::whyLeaderWaits);
     }
 
     /** The gateway that leads, as far as this one knows. */

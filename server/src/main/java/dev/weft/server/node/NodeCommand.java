@@ -2,8 +2,8 @@ package dev.weft.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.weft.cluster.FoundingNotice;
 import dev.weft.cluster.NodeSettings;
+import dev.weft.cluster.StartNotice;
 import dev.weft.cluster.base.SettingsException;
 import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Secret;
@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
         description = "Runs one node of a cluster. The same line works on every machine.")
 public final class NodeCommand implements Callable<Integer> {
     public static final String SERVING = "weft: serving at ";
-    public static final String UNFOUNDED = "weft: waiting, because " + FoundingNotice.REASON;
+    public static final String UNFOUNDED = "weft: waiting, because " + StartNotice.UNFOUNDED.brief();
 
     private static final int PATIENCE_SECONDS = 30;
 
@@ -116,7 +116,7 @@ public final class NodeCommand implements Callable<Integer> {
         MountGuard mountGuard = MountGuard.of(dir.toAbsolutePath());
         PrintStream terminal = System.err;
         NodeSettings settings = settings()
-                .foundingNotice(new UnfoundedPage(securityOptions, secret(), terminal))
+                .startNotice(new WaitingPage(securityOptions, secret(), terminal))
                 .joinCondition(mountGuard)
                 .cores(resources.threads())
                 .memoryBytes(resources.memoryBytes())

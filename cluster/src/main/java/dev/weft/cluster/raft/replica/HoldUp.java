@@ -28,7 +28,6 @@ public final class HoldUp {
     private String advice = WAIT;
     private Deadline lapses = Deadline.after(Duration.ZERO);
     private boolean awaitsTestimony;
-    private long beganNanos;
 
     public void bySilenceOf(Collection<Seat> witnesses, Collection<Address> absent) {
         String gateways = absent.isEmpty() ? "" : ", and the gateway at %s is absent".formatted(names(absent.stream()));
@@ -84,7 +83,6 @@ public final class HoldUp {
     private synchronized void note(String why, String whatToDo) {
         if (reason().isEmpty()) {
             waitLogger = new WaitLogger();
-            beganNanos = System.nanoTime();
         }
         reason = Optional.of(why);
         advice = whatToDo;
@@ -109,13 +107,13 @@ public final class HoldUp {
         return reason.filter(_ -> !lapses.passed());
     }
 
-    /** For how long there has been a reason without a break. */
-    synchronized Duration length() {
-        return reason().isPresent() ? Duration.ofNanos(System.nanoTime() - beganNanos) : Duration.ZERO;
+    /** The reason, and what to do about it. */
+    synchronized Optional<String> explanation() {
+        return reason().map(why -> why + advice);
     }
 
     /** The error for a client, if there is a reason. */
-    public synchronized Optional<ClusterException> failure() {
-        return reason().map(why -> new GatewayNotAnswering(why + advice));
+    public Optional<ClusterException> failure() {
+        return explanation().map(GatewayNotAnswering::new);
     }
 }

@@ -53,6 +53,9 @@ public final class ReplicaService {
             return Json.toBytes(replica.status(clusterId.get()));
         });
         serve(Relief.COULD_LEAD, (replica, _) -> Json.toBytes(Relief.couldLead(replica)));
+        serve(
+                LeadersWord.ASK,
+                (replica, _) -> Json.toBytes(replica.holdUp().explanation().orElse("")));
         serve(Loyalty.ASK, (replica, _) -> Json.toBytes(replica.loyalty()));
         serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
     }

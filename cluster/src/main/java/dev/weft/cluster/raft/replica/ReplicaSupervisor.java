@@ -86,6 +86,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final BackgroundLoop loop;
     private final FolderScrubber scrubber;
     private final Relief relief;
+    private final LeadersWord leadersWord;
 
     /** The latest replica, which may have stopped. It is null until one has been opened. */
     private volatile @Nullable Opened opened;
@@ -94,7 +95,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private volatile FolderChange changeDue = FolderChange.NONE;
     private volatile long termDue;
     private volatile boolean leads;
-    private volatile long leaderKnownNanos = System.nanoTime();
+    private volatile long servedNanos = System.nanoTime();
     private Deadline nextReopen = Deadline.after(Duration.ZERO);
     private long ledTerm;
     private boolean closed;
@@ -126,6 +127,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             report(e);
         }
+        this.leadersWord = new LeadersWord(() -> running().map(Opened::replica));
         this.loop = BackgroundLoop.start("catalog-supervisor", () -> TICK, this::tick);
         this.scrubber = new FolderScrubber(folder, () -> running().map(Opened::replica));
         this.relief = new Relief(() -> running().map(Opened::replica));
@@ -140,12 +142,18 @@ public final class ReplicaSupervisor implements AutoCloseable {
         return running().flatMap(now -> now.replica.leader());
     }
 
-    /** For how long this gateway has known no leader, or has led without the witnesses that it needs. */
+    /** For how long this gateway has known no leader, or one that lacks the witnesses that it needs. */
     public Duration lengthOfOutage() {
-        if (leads()) {
-            return running().map(now -> now.replica.holdUp().length()).orElse(Duration.ZERO);
-        }
-        return leader().isPresent() ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - leaderKnownNanos);
+        return hasWorkingLeader() ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - servedNanos);
+    }
+
+    private boolean hasWorkingLeader() {
+        return leader().isPresent() && whyLeaderWaits().isEmpty();
+    }
+
+    /** What keeps the leader waiting, or else this gateway from being elected, and what to do. It continues a sentence after "because". */
+    public Optional<String> whyLeaderWaits() {
+        return running().flatMap(now -> leadersWord.explanationFor(now.replica));
     }
 
     public int voterCount() {
@@ -359,8 +367,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private void tick() {
-        if (leader().isPresent()) {
-            leaderKnownNanos = System.nanoTime();
+        if (hasWorkingLeader()) {
+            servedNanos = System.nanoTime();
         }
         Opened now = opened;
         if (now == null || !now.replica.isWorking()) {
@@ -479,6 +487,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         loop.close();
         scrubber.close();
         relief.close();
+        leadersWord.close();
         if (opened != null) {
             opened.replica.close();
         }

@@ -393,7 +393,8 @@ public final class TableCommitter {
         while (true) {
             try {
                 if (catalog.isInLongOutage()) {
-                    throw WeftError.ofCommand(new CatalogUnavailable(CatalogRetries.NO_MAJORITY));
+                    throw WeftError.ofCommand(
+                            new CatalogUnavailable(CatalogRetries.NO_MAJORITY + CatalogRetries.reasonOf(catalog)));
                 }
                 return call.get();
             } catch (TooManyConflicts e) {

@@ -479,7 +479,8 @@ public final class Admission {
         } else if (statement.query.isEmpty() && statement.waitingRounds == WAITING_ROUNDS_MAX) {
             stop(statement, refusal("Waited two minutes behind other " + statement.lane.description));
         } else if (statement.waitsForSlot() && Math.min(statement.waitingRounds, leaderlessRounds) >= OUTAGE_ROUNDS) {
-            statement.verdict = WeftError.CATALOG_UNAVAILABLE.withoutRestart(NO_MAJORITY, null);
+            statement.verdict =
+                    WeftError.CATALOG_UNAVAILABLE.withoutRestart(NO_MAJORITY + CatalogRetries.reasonOf(catalog), null);
             leaveLane(statement);
         } else {
             boolean waitsForItsClient = statement.idleRounds >= ROUNDS_A_SECOND

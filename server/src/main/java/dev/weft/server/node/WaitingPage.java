@@ -5,11 +5,12 @@ import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import dev.weft.cluster.FoundingNotice;
+import dev.weft.cluster.StartNotice;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.Registration;
 import dev.weft.cluster.rpc.Address;
@@ -21,13 +22,12 @@ import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
+import java.util.function.Supplier;
 
-/** Holds the clients' port while a gateway waits for {@code weft found}, and says so to whoever asks anything. */
-record UnfoundedPage(SecurityOptions securityOptions, Secret secret, PrintStream terminal) implements FoundingNotice {
-    private static final byte[] TEXT = ("This gateway serves nothing, because " + REASON + "\n").getBytes(UTF_8);
-
+/** Holds the clients' port while a gateway cannot join its cluster, and says why to whoever asks anything. */
+record WaitingPage(SecurityOptions securityOptions, Secret secret, PrintStream terminal) implements StartNotice {
     @Override
-    public Registration show(Address self, InetAddress bindAddress) {
+    public Registration show(Address self, InetAddress bindAddress, Supplier<Reason> reason) {
         HttpServer server;
         try {
             server = listen(self, new InetSocketAddress(bindAddress, self.port()));
@@ -35,9 +35,13 @@ record UnfoundedPage(SecurityOptions securityOptions, Secret secret, PrintStream
             throw new ClusterException("Cannot serve clients on port %d: %s".formatted(self.port(), e.getMessage()), e);
         }
         server.setExecutor(Thread::startVirtualThread);
-        server.createContext("/", UnfoundedPage::answer);
+        // Nobody can sign in without the catalog.
+        boolean forStrangers = securityOptions.at(bindAddress).passwords();
+        server.createContext("/", exchange -> answer(exchange, reason.get(), forStrangers));
         server.start();
-        terminal.println(NodeCommand.UNFOUNDED);
+        if (reason.get().equals(UNFOUNDED)) {
+            terminal.println(NodeCommand.UNFOUNDED);
+        }
         return () -> server.stop(0);
     }
 
@@ -52,7 +56,9 @@ record UnfoundedPage(SecurityOptions securityOptions, Secret secret, PrintStream
         return server;
     }
 
-    private static void answer(HttpExchange exchange) throws IOException {
+    private static void answer(HttpExchange exchange, Reason reason, boolean forStrangers) throws IOException {
+        String why = forStrangers ? reason.brief() : reason.full();
+        byte[] text = ("This gateway serves nothing, because " + why + "\n").getBytes(UTF_8);
         int status = switch (exchange.getRequestURI().getPath()) {
             case "/health" -> HTTP_OK;
             case "/ready", "/metrics" -> HTTP_UNAVAILABLE;
@@ -60,12 +66,15 @@ record UnfoundedPage(SecurityOptions securityOptions, Secret secret, PrintStream
             default -> HTTP_PRECON_FAILED;
         };
         try (exchange) {
-            exchange.getResponseHeaders().set(Probe.NO_CLIENTS_HEADER, REASON);
+            exchange.getResponseHeaders()
+                    .set(
+                            Probe.NO_CLIENTS_HEADER,
+                            CharMatcher.inRange(' ', '~').negate().replaceFrom(why, '?'));
             exchange.getResponseHeaders().set("Content-Type", "text/plain");
             boolean withBody = !exchange.getRequestMethod().equals("HEAD");
-            exchange.sendResponseHeaders(status, withBody ? TEXT.length : -1);
+            exchange.sendResponseHeaders(status, withBody ? text.length : -1);
             if (withBody) {
-                exchange.getResponseBody().write(TEXT);
+                exchange.getResponseBody().write(text);
             }
         }
     }
