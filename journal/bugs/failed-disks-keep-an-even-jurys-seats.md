@@ -1,12 +1,11 @@
-# Among six workers, two failed disks and one death stop the only gateway
+# Among six workers, two failed disks and one death stopped the only gateway
 
 - **Area:** catalog
 - **Class:** PROMISE
-- **State:** open
+- **State:** fixed
 - **Found by:** [running the earlier reproductions again](../promise-checks.md#all-outside-scripts-on-format-5)
-- **Reproduction:** Q9, which had held and is broken again
-- **Test:** `JuryTest.twoFailedDisksAmongSixWorkersLeaveRoomForADeath`
-- **Known issue:** Among six workers, two with failed disks stay witnesses, so a third's death stops the catalog. Drain a worker whose disk has failed.
+- **Reproduction:** Q9, which had held and broke again
+- **Test:** `JuryTest.twoFailedDisksAmongSixWorkersLeaveRoomForADeath`, `JuryTest.failedDisksLeaveAsManySeatsAsDeathsDoAndSlowOnesTakeNone`, `JurySimulationTest.failedDisksGiveUpTheirSeatsAndAnEvenJuryStillOutlastsAJurorThatForgets`
 
 **How it showed.** Two workers' disks failed, and a third worker died. With three sound workers up, every statement failed, a drain too. Nothing was lost, and the cluster served again once those were back.
 
@@ -15,3 +14,13 @@ A death shrinks an even jury, but a failed disk does not. By reading, four worke
 
 **Tried.** "Give up the jury's even seat when its majority takes every sound worker" passes this test, `WitnessedGatewayTest` and the usual schedules of `JurySimulationTest`. It was reverted, and Q9 was not run on it.
 An odd jury outlasts no witness that forgets, so it trades a margin against loss for service, and no simulation was aimed at that.
+
+**Fix.** The keeper summons each sick worker that is to sit. One that cannot save what it is shown adds no seat for the next ten seconds, and is then asked again. Several gateways had always done that, by the enrolment.
+The reverted mend went by the verdict alone, so it would also have given up the even seat of workers that are only slow, or whose disks are full but can still be written over.
+
+**It widens the known losses no more than a death does.** The jury's size is now the same function of the workers that can save as it was of those that live, which the second test counts out for up to eight workers. The rule for answers is unchanged, and so is the change from one jury to the next.
+A juror that cannot save never vouched. It differs from a dead one only in that it can still object, and can be among "all have answered", as before. An even jury that is left with failed disks did outlast one forgetful juror, and an odd one does not: that margin goes, just as it goes with a death, and returns with the disk.
+In the model, four or six workers have one or two disks that fail now and then, and another juror is resumed with the gateway. If it forgets only where every jury since the snapshot was even, as the assumptions say, @JURY@ schedules lost nothing, and all served after those disks and a death.
+If it may forget under an odd jury too, changes are lost, which the test demands as a control. Nobody else has checked this yet.
+
+**Cost.** That margin while a disk has failed, and five summonses a second to a juror that is sick but can save.

@@ -88,7 +88,7 @@ public final class PanelKeeper {
     private void keepJury(Replica replica) {
         Snapshot latest = catalog.latest();
         Jury next = nextJury(replica, latest);
-        if (!next.equals(Jury.in(latest)) && summons.isAnsweredBy(next)) {
+        if (!findsFailedDisksIn(next) && !next.equals(Jury.in(latest)) && summons.isAnsweredBy(next)) {
             catalog.update(snapshot -> {
                 Transaction.Builder change = Transaction.on(snapshot);
                 if (nextJury(replica, snapshot).equals(next)) {
@@ -99,8 +99,29 @@ public final class PanelKeeper {
         }
     }
 
+    /** A verdict does not tell whether a sick worker can still save, as one on a full disk often can. So it is asked. */
+    private boolean findsFailedDisksIn(Jury jury) {
+        List<Jury.Juror> sick = alive.get().stream()
+                .filter(one -> jury.seats().contains(Jury.Juror.of(one)) && !isWell.test(one) && canSave(one))
+                .map(Jury.Juror::of)
+                .toList();
+        Set<Jury.Juror> vouching = summons.vouchingAmong(sick);
+        sick.stream().filter(one -> !vouching.contains(one)).forEach(one -> unwell.ban(one.id(), now()));
+        return vouching.size() < sick.size();
+    }
+
+    private boolean canSave(Member worker) {
+        return !unwell.isBanned(worker.id(), now());
+    }
+
+    private static long now() {
+        return System.nanoTime() / 1_000_000;
+    }
+
     private Jury nextJury(Replica replica, Snapshot snapshot) {
-        return replica.isOnlyVoter() ? Jury.in(snapshot).next(Member.allIn(snapshot), alive.get(), isWell) : Jury.NONE;
+        return replica.isOnlyVoter()
+                ? Jury.in(snapshot).next(Member.allIn(snapshot), alive.get(), isWell, this::canSave)
+                : Jury.NONE;
     }
 
     private void keep(Replica replica) throws InterruptedException {
@@ -111,8 +132,7 @@ public final class PanelKeeper {
         }
         Panel current = quorum.panels().getFirst();
         Set<String> seated = current.seats().stream().map(Seat::id).collect(toUnmodifiableSet());
-        long now = System.nanoTime() / 1_000_000;
-        List<Member> chosen = choose(member -> seated.contains(member.id()), now);
+        List<Member> chosen = choose(member -> seated.contains(member.id()));
         if (checkDue.passed() || !enrolled.keySet().equals(Set.copyOf(chosen))) {
             checkDue = Deadline.after(RETRY_PAUSE);
             enrolled = replica.witnesses().enrol(chosen);
@@ -121,7 +141,7 @@ public final class PanelKeeper {
             }
         }
         if (enrolled.size() < chosen.size()) {
-            chosen.stream().filter(one -> !enrolled.containsKey(one)).forEach(one -> unwell.ban(one.id(), now));
+            chosen.stream().filter(one -> !enrolled.containsKey(one)).forEach(one -> unwell.ban(one.id(), now()));
             return;
         }
         Set<Address> present = new HashSet<>(quorum.voters().current());
@@ -151,11 +171,9 @@ public final class PanelKeeper {
         }
     }
 
-    private List<Member> choose(Predicate<Member> isSeated, long now) {
+    private List<Member> choose(Predicate<Member> isSeated) {
         Snapshot latest = catalog.latest();
-        List<Member> answering = alive.get().stream()
-                .filter(member -> !unwell.isBanned(member.id(), now))
-                .toList();
+        List<Member> answering = alive.get().stream().filter(this::canSave).toList();
         return Seats.choose(answering, one -> isWell.test(one) && !Absence.isAnnounced(latest, one.id()), isSeated);
     }
 

@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.weft.cluster.base.ClusterException;
@@ -21,8 +23,11 @@ import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** On the only gateway, has each {@link Onlooker} of the {@link Jury} testify. Callers that come together share a round. */
@@ -88,6 +93,14 @@ final class Summons {
     /** Whether the catalog could go on now, if that were its jury. */
     boolean isAnsweredBy(Jury jury) {
         return ask(jury, 0).isAnswered();
+    }
+
+    /** Those of these workers that have just saved what they were shown, or are still within their time for that. */
+    Set<Juror> vouchingAmong(Collection<Juror> some) {
+        return FanOut.ask(some, Function.identity(), juror -> summon(juror).getValue(), threads).entrySet().stream()
+                .filter(oath -> oath.getValue().voucher().equals(oath.getKey().id()))
+                .map(Map.Entry::getKey)
+                .collect(toUnmodifiableSet());
     }
 
     /** A round takes its full time, since one that a caller's deadline cut short would blame jurors who are well. */

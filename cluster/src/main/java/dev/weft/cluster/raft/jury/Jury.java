@@ -74,16 +74,28 @@ public record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                 .collect(toUnmodifiableSet());
     }
 
-    /** The jury that follows this one, once this one has been heard. Sick members, and then dead ones, sit only where others are too few. */
+    /** The next jury, where no disk has failed. */
     public Jury next(List<Member> members, List<Member> alive, Predicate<Member> isWell) {
+        return next(members, alive, isWell, _ -> true);
+    }
+
+    /**
+     * The jury that follows this one, once this one has been heard. Sick members, and then dead ones, sit only where others are too few.
+     *
+     * @param canSave a worker that cannot vouches for nothing, so it adds no more seats than a dead one
+     */
+    public Jury next(List<Member> members, List<Member> alive, Predicate<Member> isWell, Predicate<Member> canSave) {
         if (!outgoing.isEmpty()) {
             return new Jury(seats, Set.of());
         }
         Predicate<Member> isSeated = one -> seats.contains(Juror.of(one));
-        List<Member> well = alive.stream().filter(isWell.or(Member::gateway)).toList();
+        List<Member> sound = alive.stream().filter(canSave.or(Member::gateway)).toList();
+        List<Member> well = sound.stream().filter(isWell.or(Member::gateway)).toList();
         List<Juror> ranked = Stream.of(
                         Panel.choose(well, isSeated),
                         well,
+                        sound.stream().filter(isSeated).toList(),
+                        sound,
                         alive.stream().filter(isSeated).toList(),
                         alive,
                         members.stream().filter(isSeated).toList(),
@@ -95,7 +107,7 @@ public record Jury(Set<Juror> seats, Set<Juror> outgoing) {
                 .toList();
         int kept = ranked.size() >= SEATS ? SEATS : Math.min(ranked.size(), FEW_SEATS);
         int size =
-                kept < PAIR ? 0 : Math.max(kept, Panel.choose(alive, isSeated).size());
+                kept < PAIR ? 0 : Math.max(kept, Panel.choose(sound, isSeated).size());
         Jury changed = new Jury(Set.copyOf(ranked.subList(0, size)), seats);
         Map<Juror, Boolean> expected = changed.all().stream()
                 .filter(juror -> alive.stream()

@@ -4,12 +4,13 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -99,16 +100,32 @@ final class JuryTest {
     }
 
     @Test
-    @KnownBug(value = "failed-disks-keep-an-even-jurys-seats", failsWith = "three sound workers satisfy the jury")
     void twoFailedDisksAmongSixWorkersLeaveRoomForADeath() {
         List<Member> all = workers("abcdef");
         Jury jury = FIRST;
         for (String well : List.of("abcdef", "abcdef", "bcdef", "bcdef", "cdef", "cdef")) {
-            jury = jury.next(all, all, workers(well)::contains);
+            jury = jury.next(all, all, workers(well)::contains, workers(well)::contains);
         }
         assertThat(jury.isSatisfiedBy(answers("def")))
                 .as("three sound workers satisfy the jury")
                 .isTrue();
+    }
+
+    @Test
+    void failedDisksLeaveAsManySeatsAsDeathsDoAndSlowOnesTakeNone() {
+        for (String letters : List.of("abc", "abcd", "abcde", "abcdef", "abcdefg", "abcdefgh")) {
+            List<Member> all = workers(letters);
+            Jury whole = Jury.NONE.next(all, all, _ -> true);
+            for (Set<Member> sound : Sets.powerSet(Set.copyOf(all))) {
+                Jury afterDeaths = whole.next(all, List.copyOf(sound), _ -> true);
+                Jury afterFailures = whole.next(all, all, sound::contains, sound::contains);
+                if (afterDeaths.isSatisfiedBy(sound.stream().collect(toMap(Jury.Juror::of, _ -> true)))) {
+                    assertThat(afterFailures.seats()).hasSameSizeAs(afterDeaths.seats());
+                }
+                assertThat(whole.next(all, all, sound::contains, _ -> true).seats())
+                        .hasSameSizeAs(whole.seats());
+            }
+        }
     }
 
     @Test

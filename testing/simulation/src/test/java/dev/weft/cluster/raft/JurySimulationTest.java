@@ -62,6 +62,18 @@ final class JurySimulationTest {
     }
 
     @Test
+    void failedDisksGiveUpTheirSeatsAndAnEvenJuryStillOutlastsAJurorThatForgets() {
+        assertThat(Seeds.run(Seeds.count(300), seed -> new Schedule(seed, true).runWithFailingDisks(true)))
+                .containsKeys("a juror forgot", "resumed under 5 seats of 6", "resumed under 3 seats of 4");
+        assertThatThrownBy(() ->
+                        LongStream.range(0, 5000).forEach(seed -> new Schedule(seed, true).runWithFailingDisks(false)))
+                .hasMessageContaining("lacks the confirmed");
+        Schedule control = new Schedule(0, true);
+        control.failedDisksKeepSeats = true;
+        assertThatThrownBy(() -> control.runWithFailingDisks(true)).hasMessageContaining("without a confirmed change");
+    }
+
+    @Test
     void aJurorThatIsStillWritingMustNotCount() {
         assertThatThrownBy(() -> LongStream.range(0, 5000).forEach(seed -> new Schedule(seed, false).run()))
                 .hasMessageContaining("lacks the confirmed");
@@ -87,6 +99,8 @@ final class JurySimulationTest {
         private Runnable onResume = () -> {};
         private Predicate<Jury> keeperNames = _ -> true;
         private boolean losesDisks = true;
+        private boolean failedDisksKeepSeats;
+        private boolean oddSinceTheSnapshot;
         private boolean doubted;
         private long changes;
 
@@ -151,6 +165,37 @@ final class JurySimulationTest {
             return runAmong(workers.subList(0, seats));
         }
 
+        /**
+         * Among four or six workers, the disks of one or two fail now and then, and the keeper shrinks the jury. Another juror is resumed
+         * with the gateway. In the end those disks fail for good, in turn, and then a worker dies.
+         *
+         * @param evenOnly whether that juror forgets only if every jury since the snapshot was even, as docs/guarantees.md assumes
+         */
+        Map<String, Integer> runWithFailingDisks(boolean evenOnly) {
+            workers.forEach(worker -> worker.rack = GATEWAY.rack());
+            List<ModelJuror> few = workers.subList(0, workers.size() < 6 || random.nextBoolean() ? 4 : 6);
+            List<ModelJuror> frail = few.subList(1, few.size() / 2);
+            workers.forEach(worker -> worker.drains = !few.contains(worker));
+            losesDisks = false;
+            onResume = () -> {
+                if (!evenOnly || !oddSinceTheSnapshot) {
+                    few.getFirst().goBackTo(snapshot.getLast());
+                    events.merge("a juror forgot", 1, Integer::sum);
+                }
+            };
+            for (int tick = 0; tick < TICKS; tick++) {
+                strike(anyOf(few), anyOf(frail));
+                tick();
+            }
+            heal();
+            for (ModelJuror worker : frail) {
+                worker.diskFails = true;
+                awaitService();
+            }
+            serveWithout(List.of(few.getLast()));
+            return events;
+        }
+
         private Map<String, Integer> runAmong(List<ModelJuror> few) {
             workers.forEach(worker -> worker.drains = !few.contains(worker));
             for (int tick = 0; tick < TICKS; tick++) {
@@ -199,7 +244,13 @@ final class JurySimulationTest {
                         frail.loseDisk();
                     }
                 }
-                case 7 -> snapshot = isGuarded() ? List.copyOf(history) : List.of();
+                case 7 -> {
+                    snapshot = isGuarded() ? List.copyOf(history) : List.of();
+                    oddSinceTheSnapshot = history.stream()
+                            .skip(confirmed.revision())
+                            .map(State::jury)
+                            .anyMatch(Schedule::isOdd);
+                }
                 case 8 -> resume();
                 default -> {}
             }
@@ -271,15 +322,25 @@ final class JurySimulationTest {
                             .filter(ModelNode::runs)
                             .map(ModelJuror::member)
                             .toList(),
-                    member -> workers.stream().noneMatch(worker -> worker.diskFails && worker.id.equals(member.id())));
+                    this::hasASoundDisk,
+                    member -> failedDisksKeepSeats || hasASoundDisk(member));
             if (!next.equals(jury) && keeperNames.test(next) && summon(next).isAnswered()) {
                 commit(next);
                 events.merge("named a jury", 1, Integer::sum);
             }
         }
 
+        private boolean hasASoundDisk(Member member) {
+            return workers.stream().noneMatch(worker -> worker.diskFails && worker.id.equals(member.id()));
+        }
+
         private void commit(Jury jury) {
             history.add(new State(history.size(), ++changes, jury));
+            oddSinceTheSnapshot |= isOdd(jury);
+        }
+
+        private static boolean isOdd(Jury jury) {
+            return jury.seats().size() % 2 == 1;
         }
 
         /** An objection stops the gateway only after the round, as if it had come last. */
