@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * See journal/witnesses.md.
  *
  * @param term of the leader that named it
- * @param core under a panel of one or two, the gateways that are left once a bare majority is, and a witness that is left of two.
+ * @param core under a panel of one or two, the two gateways that are left of three, and a witness that is left of two.
  *     Otherwise it is empty. What is confirmed without one of its gateways has reached that witness, or else every seat
  */
 public record Panel(long term, Set<Seat> seats, Set<Address> core) {
@@ -43,8 +43,8 @@ public record Panel(long term, Set<Seat> seats, Set<Address> core) {
 
     /** @param present the voters that answer the leader */
     public static Panel of(long term, Set<Seat> seats, Set<Seat> living, Voters voters, Set<Address> present) {
-        boolean bare = voters.previous().isEmpty()
-                && present.size() == voters.current().size() / 2 + 1;
+        // Two of five can vouch for a restart without a core, which would only bind them.
+        boolean bare = voters.previous().isEmpty() && voters.current().size() == 3 && present.size() == 2;
         if (!bare || seats.isEmpty() || seats.size() >= SEATS_TO_BIND) {
             return new Panel(term, seats, Set.of());
         }

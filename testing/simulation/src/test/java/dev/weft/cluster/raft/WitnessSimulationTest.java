@@ -105,6 +105,28 @@ final class WitnessSimulationTest {
                 .isTrue();
     }
 
+    /** The restarted gateway has heard of entries that only one has, which is cut off from the others. */
+    @Test
+    @KnownBug(value = "restart-waits-for-a-gateway-that-cannot-be-elected", failsWith = "no commit follows")
+    void aRestartBesideACutOffGatewayWithTheLongestLogElectsAnother() {
+        ModelWorld world = new ModelWorld(new Random(0), Plant.NONE, 3, 3);
+        world.runUntil(() -> world.confirmed.size() > 20);
+        ModelGateway leader = world.gateways.stream().filter(one -> one.memory.leads).findFirst().orElseThrow();
+        ModelGateway restarted = leader.others().getFirst();
+        ModelGateway third = leader.others().getLast();
+        restarted.up = false;
+        world.cuts.add(Set.of(leader, third));
+        world.workers.forEach(worker -> world.cuts.add(Set.of(leader, worker)));
+        world.writeRate = 1;
+        world.runUntil(() -> !leader.memory.leads);
+        restarted.memory = restarted.memory.boot();
+        restarted.up = true;
+
+        assertThat(new Manual(world, Set.of()).promisesService() && commitsSoon(world))
+                .withFailMessage("The manual promises service, and no commit follows")
+                .isTrue();
+    }
+
     @Test
     void aRecoveryEndsTheStopUnderAPanelOfDeadSeats() {
         for (long seed = 0; seed < 20; seed++) {
@@ -141,7 +163,7 @@ final class WitnessSimulationTest {
                 .hasMessageContaining("confirmed");
     }
 
-    /** No search has found this order. Of five gateways, a leader outside the core needs only the voucher, and no witness. */
+    /** No search has found this order. Of five gateways, the leader needs only one voucher more, and no witness. */
     private static void restartTwoWhoseAcknowledgementsStillCount(long seed, Plant plant) {
         ModelWorld world = new ModelWorld(new Random(seed), plant, 5, 1);
         ModelGateway leader = world.gateways.get(0);
@@ -149,15 +171,9 @@ final class WitnessSimulationTest {
         ModelGateway voucher = world.gateways.get(3);
         ModelGateway fifth = world.gateways.get(4);
         ModelWorker witness = world.workers.getFirst();
-        world.runUntil(() -> leader.memory.commit > 5);
-        leader.side = 1;
-        fifth.side = 1;
-        world.runUntil(
-                () -> voucher.panels().stream().allMatch(panel -> panel.core().contains(voucher.address)));
+        world.runUntil(() -> leader.memory.commit > 10);
         world.keeperRate = 0;
         world.leadersGiveUp = false;
-        leader.side = 0;
-        fifth.side = 0;
         while (!leader.memory.leads) {
             leader.others().stream().filter(other -> other.memory.leads).forEach(ModelGateway::stepDown);
             long confirmed = world.confirmed.size();
@@ -173,10 +189,8 @@ final class WitnessSimulationTest {
             gateway.memory = disk;
             gateway.side = 1;
         });
-        fifth.side = 2;
         world.runUntil(() -> restarted.stream().noneMatch(one -> one.memory.gate.isShut()));
         voucher.side = 0;
-        fifth.side = 1;
         long end = world.now + 500;
         world.runUntil(() -> world.now == end);
     }
