@@ -12,10 +12,14 @@ After each, `Manual` looks for a set of nodes that are up, have sound disks and 
 
 | Rule of bcc05fe3, put back as a plant | Schedules that stop against the manual |
 |---|--:|
-@PLANTS@
+| The leader stays without its witnesses | 304 of 2,000 |
+| The keeper asks only the old panel | 5 of 2,000 |
+| A restart hears all of the core | 32 of 2,000 |
+| A running majority without a leader vouches for nobody | 5 of 2,000 |
+| A core names no witness | 6 of 2,000 |
 
-**Our first faults did not find the dead panel** in 1,500 schedules. It needs a death of most workers and a start of some with nothing between, which is now one fault. `Manual` was wrong twice. It let five gateways go on without both of two witnesses, which the manual does not (17 of 1,500).
-And it took "restart gateways one at a time" only for the gateways of its set. In 1 of 20,000 two restarted together beside a cut, and one waited for entries that it had seen at the other. That stop is real, and outside the promise.
+**Our first faults did not find the dead panel** in 1,500 schedules. It needs a death of most workers and a start of some with nothing between, which is now one fault. `Manual` was wrong three times. It overlooked a new panel that only the leader had logged yet (2 of 20,000). It let five gateways go on without both of two witnesses, which the manual does not (17 of 1,500).
+And it took "restart gateways one at a time" only for the gateways of its set. In 1 of 20,000 two restarted together beside a cut, and one waited for entries that it had seen at the other. That stop was real, and outside the promise.
 
 ## A leader without its witnesses
 
@@ -26,8 +30,8 @@ And it took "restart gateways one at a time" only for the gateways of its set. I
 | Ratis's own handover | By reading, it waits until the successor's match index is the leader's last, and `CommitGate` keeps that back |
 | **Ask the others whether they reach a quorum, and have one that does stand at once** | Built |
 
-**Safety** needs no new argument: the successor holds an ordinary election, which any gateway may do at any time. The probe promises nothing. The leader probes once more after the successor's yes, or it would hand over whenever witnesses came back for everyone.
-A majority that reaches its witnesses shares a gateway with the leader's own majority, so the leader can always ask one of it. A gateway that is cut off may still stand later, and costs an election.
+**Safety** needs no new argument: the successor holds an ordinary election, which any gateway may do at any time. The probe promises nothing. At first every leader probed all the time, but starved witnesses could then have moved a lead that still served. The leader probes once more after the successor's yes, or it would hand over whenever witnesses came back for everyone.
+A majority that reaches its witnesses shares a gateway with the leader's own majority, so the leader can always ask one of it. A gateway that is cut off may still stand later, and costs an election. It then stands aside for six seconds.
 
 ## Naming a panel
 
@@ -64,6 +68,29 @@ Our first idea for five gateways was to wait until the running three had raised 
 **A core names its witness.** With one of two workers dead, the core used to bind its gateways for good, since only both seats could stand in for one. Now the core holds the living witness too: what is confirmed without one of its gateways has reached that witness, and only that witness can vouch for a restart.
 The quorum that this adds is most gateways, lacking at most one, and one of two seats. A pair without a core always allowed that, so all that quorums share is unchanged. The core's only use is the last row above, which asks that very seat.
 
+**Five gateways name no core any more.** In 1 of 3,000 schedules four of five were up and lacked a member of the core, whose witness had died. Two vouchers and a seat now do what the core did, and without one the quorums are those that always held until one was named.
+What is lost is a restart of two at once, among three of five beside one witness. Stored cores are honoured until the keeper dismisses them.
+
+### A log that cannot win
+
+A bound covers the longest log that answers, and [its holder may be unable to win](bugs/restart-waited-for-a-gateway-that-could-not-be-elected.md). After eight seconds without a leader, the restarted gateway tries the rule above on fewer answers, without the longest logs.
+That is a run in which those gateways were cut off from it, so the argument is the same. It never leaves out a leader, nor goes below a commit of which anyone knows. The wait keeps the higher bound wherever that can win.
+
+### A word at an orderly stop
+
+Three gateways without witnesses have no guards but both others. [No rule covers a crash](bugs/restart-with-a-gateway-down-stops-the-catalog.md). But a gateway B that has closed knows all that it has promised, and if just one other runs, it tells that one, C, its term and its last entry (`Farewell`).
+C keeps that in memory. B's next life takes it for its bound, if B's log or C's reaches that entry. It is then a Raft voter that remembers, whatever its disk does.
+
+The word is true unless some life of B has taken part since. Such a life must have asked C: without witnesses a restart among three hears both others, or the keeper of a word, and there is one keeper. C gives the word only while the life that said it is the last but one that it knows at that address.
+Witnesses or other voters could let a life rejoin without C. But naming them needs C while B is away, so the word holds only while C's panels and voters are those of the farewell, in the same lineage. A panel bears its leader's term, and a restart by witnesses ends that term, so an empty one that comes later differs.
+The old objection was that a majority of the others no longer hears of every life. That guards against an earlier life which still runs, and this one has ended. Lives before it were superseded as usual, and a later clone gets no word, so it must be heard by both.
+C's own restart forgets the word, which costs only time. A resume of C could revive it, and resumes without witnesses are unsafe already.
+
+| Rule left out | Lost a change |
+|---|--:|
+| Only the next life gets the word | 9 of 200 schedules |
+| Only one gateway is told | 1 of 1,600 |
+
 ## What cannot be promised
 
 In each case two runs are the same to the nodes that are up. In one they lack a confirmed change, which in the last two cases happens within [the assumptions](../docs/guarantees.md#what-weft-assumes). They are [a known issue](bugs/some-stops-cannot-be-told-from-a-loss.md).
@@ -78,8 +105,11 @@ In each case two runs are the same to the nodes that are up. In one they lack a 
 
 ## The runs
 
-None lost, forked or misread anything, or stopped without the referee's excuse. No rule on losses was changed, and every earlier control still fails from its old seed.
+None lost, forked or misread anything, or stopped without the referee's excuse. No rule on losses was changed, and every earlier control still fails. Three searches begin at a later seed, since new messages give a seed another course. For that reason 34676 no longer comes to a stop, and 8705 has taken its place among the recoveries.
 
-@RUNS@
+| Kind of schedule | Plain | With `Outages` |
+|---|--:|--:|
+| A minority of the gateways forgets | 15,000 | 20,000 |
+| Three gateways that often stop in order | 6,000 | 6,000 |
 
 The model's probes take no time, and it has no heartbeats, no change of voters and no clones. `AbsentGatewayTest`, `LostWitnessesTest` and `ClonedGatewayTest` run the wiring on Ratis.

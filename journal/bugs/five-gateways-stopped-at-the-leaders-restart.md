@@ -14,3 +14,5 @@
 **Fix.** A running majority vouches for a restart, even on an empty disk, once it has promised a later term. It is [the same rule](../serving-with-the-nodes-that-are-up.md#a-restart-beside-dead-nodes) as for [a returning gateway](returning-gateway-waited-for-a-dead-one.md).
 
 **Cost.** As there.
+
+The test on real gateways was seen to fail without the fix.

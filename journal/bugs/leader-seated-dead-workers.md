@@ -14,3 +14,5 @@
 **Fix.** A panel is named only if the old one and the new one have both just answered, from disks that take writes (`Reach`). A catalog that an earlier release has already stopped in this way [still needs `weft recover`](some-stops-cannot-be-told-from-a-loss.md), or the dead workers.
 
 **Cost.** One more round of calls before each change of the panel.
+
+The test on real gateways was seen to fail without the fix.

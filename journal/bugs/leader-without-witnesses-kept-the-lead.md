@@ -11,6 +11,8 @@
 
 **Cause.** Every commit and read needs the leader's own links to the witnesses. Raft looks only at its links to the gateways.
 
-**Fix.** The leader looks twice a second whether it reaches a quorum. After three seconds without one it asks the others, and has one that does stand for election (`Relief`). A witness whose disk takes no writes counts as out of reach. [The design](../serving-with-the-nodes-that-are-up.md#a-leader-without-its-witnesses) has the options.
+**Fix.** A leader that is held up, or has committed nothing yet, looks twice a second whether it reaches a quorum. After two seconds without one it asks the others, and has one that does stand for election (`Relief`). A witness whose disk takes no writes counts as out of reach. [The design](../serving-with-the-nodes-that-are-up.md#a-leader-without-its-witnesses) has the options.
 
-**Cost.** Two small calls a second from the leader to each gateway and witness. A handover costs running jobs an attempt, as any change of the leader does.
+**Cost.** A handover costs running jobs an attempt, as any change of the leader does.
+
+The test on real gateways was seen to fail without the fix.

@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **Second look.** By reading, the limit is also what keeps a vote from before a restart from being counted, so it was left as it is.
+
+**Third look.** Not attempted either. By reading, Ratis fixes its timeouts when a replica opens, and a candidate takes a new term for each try, so a vote that says "still syncing" would never be used. It needs votes that are gathered before Ratis stands, or a replica that is reopened with longer timeouts, and a new argument for restarts.

@@ -14,3 +14,5 @@
 **Fix.** The gateways that vouch [promise that term too](../serving-with-the-nodes-that-are-up.md#a-restart-beside-dead-nodes).
 
 **Cost.** One more call to each of them.
+
+The written order was seen to lose a change under the rules of bcc05fe3. The test now has it without a core, and demands that a control loses.

@@ -14,3 +14,5 @@
 **Fix.** A follower asks its leader twice a second what holds it up (`LeadersWord`). Every gateway counts the time since it last had a leader that nothing held up, and all three errors give that reason. We did not take the report's idea of counting from the last good read, since slow disks would then count as an outage.
 
 **Cost.** Two small calls a second from each follower.
+
+The test on real gateways was seen to fail without the fix.

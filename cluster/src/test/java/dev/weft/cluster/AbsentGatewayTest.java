@@ -136,6 +136,63 @@ final class AbsentGatewayTest {
     }
 
     @Test
+    void twoGatewaysWithoutWorkersRestartInTurnIfTheyStopInOrder() {
+        start(0);
+        cluster.stop(2);
+        for (int restarted : List.of(1, 0, 1)) {
+            cluster.put(0, "key", "before " + restarted);
+            cluster.stopInOrder(restarted);
+            cluster.start(restarted);
+            assertThat(cluster.get(restarted, "key")).contains("before " + restarted);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFarewellVouchesForNoDiskThatLacksAChange(boolean stopsInOrderAgain) throws IOException {
+        start(0);
+        cluster.stop(0);
+        cluster.put(1, "key", "old");
+        cluster.stopInOrder(1);
+        cluster.backUp(1);
+        cluster.start(1, 0);
+        cluster.isolate(2);
+        cluster.put(0, "key", "new");
+        cluster.stop(0);
+        cluster.withhold((_, _) -> true);
+        cluster.block((_, _) -> !stopsInOrderAgain);
+        cluster.stopInOrder(1);
+        cluster.restore(1);
+        cluster.withhold((_, _) -> false);
+        cluster.heal();
+        cluster.launch(1);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(cluster.catalog(2)::snapshot).isInstanceOf(CatalogUnavailable.class);
+        }
+
+        cluster.start(0);
+        assertThat(cluster.get(1, "key")).contains("new");
+    }
+
+    @Test
+    void aGatewayRestartsBesideOneThatHasTheLongestLogAndCannotBeElected() {
+        start(3);
+        int leader = cluster.awaitLeaderAmong(0, 1, 2);
+        int restarted = (leader + 1) % 3;
+        int third = (leader + 2) % 3;
+        cluster.put(leader, "key", "last");
+        cluster.stop(restarted);
+        Transaction unconfirmed = Transaction.on(cluster.catalog(leader).latest())
+                .put("key", "unconfirmed")
+                .build();
+        cluster.block((from, to) -> (from == leader && to != restarted) || (from == third && to == leader));
+        assertThatThrownBy(() -> cluster.catalog(leader).commit(unconfirmed)).isInstanceOf(CatalogUnavailable.class);
+
+        cluster.start(restarted);
+        assertThat(cluster.get(third, "key")).contains("last");
+    }
+
+    @Test
     void anOldDiskThatLacksAWitnessedChangeWaitsForTheGatewayThatHasIt() throws IOException {
         start(3);
         cluster.stop(1);

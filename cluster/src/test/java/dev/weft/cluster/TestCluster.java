@@ -54,6 +54,7 @@ public final class TestCluster implements AutoCloseable {
     private volatile List<Address> gateways;
     private volatile BiPredicate<Integer, Integer> blocked = (_, _) -> false;
     private volatile BiPredicate<Integer, String> withheld = (_, _) -> false;
+    private volatile boolean orderly;
     private volatile Duration voteDelay = Duration.ZERO;
 
     private record Launch(Thread thread, CompletableFuture<ClusterNode> node) {}
@@ -150,6 +151,13 @@ public final class TestCluster implements AutoCloseable {
 
     Catalog catalog(int number) {
         return node(number).catalog();
+    }
+
+    /** The gateway may say farewell, which one that is stopped otherwise does not, as if it were killed. */
+    void stopInOrder(int number) {
+        orderly = true;
+        stop(number);
+        orderly = false;
     }
 
     void stop(int... numbers) {
@@ -339,6 +347,7 @@ public final class TestCluster implements AutoCloseable {
             int other = peer.address().port() - ports.first();
             boolean dropped = endpoint.name().equals("raft.append")
                     && withheld.test(other, new String(request.data().array(), ISO_8859_1));
+            dropped |= endpoint.name().equals("raft.takes-part") && !orderly;
             if (!dropped && !blocked.test(self, other)) {
                 RpcMessage<R> response = real.exchange(peer, endpoint, request, timeout);
                 if (endpoint.name().equals("raft.vote") && !isPreVote(request)) {

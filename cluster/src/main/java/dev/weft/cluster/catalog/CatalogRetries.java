@@ -39,7 +39,7 @@ public final class CatalogRetries {
                 } catch (ClusterException e) {
                     Thread.sleep(PAUSE);
                     if (deadline.passed()) {
-                        throw new CatalogUnavailable(NO_MAJORITY + "; try again" + reasonIn(e), e);
+                        throw unavailable(e);
                     }
                 }
             }
@@ -47,6 +47,10 @@ public final class CatalogRetries {
             Thread.currentThread().interrupt();
             throw new CatalogUnavailable("Interrupted while waiting for the catalog", e);
         }
+    }
+
+    public static CatalogUnavailable unavailable(ClusterException cause) {
+        return new CatalogUnavailable(NO_MAJORITY + "; try again" + reasonIn(cause), cause);
     }
 
     /** What follows {@link #NO_MAJORITY} in the error of a caller that gives up without a call. */

@@ -25,6 +25,7 @@ import dev.weft.cluster.raft.panel.PanelCaller;
 import dev.weft.cluster.raft.rejoin.RecoveryAnswer;
 import dev.weft.cluster.raft.rejoin.Survivors;
 import dev.weft.cluster.raft.replica.CatalogPreview;
+import dev.weft.cluster.raft.replica.Farewells;
 import dev.weft.cluster.raft.replica.Proposer;
 import dev.weft.cluster.raft.replica.Replica;
 import dev.weft.cluster.raft.replica.ReplicaService;
@@ -98,6 +99,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     private final Leadership leadership;
     private final VoterChanges voterChanges;
     private final Summons summons;
+    private final SlowElection slowElection;
+    private final Farewells farewells;
     private final Whereabouts whereabouts = new Whereabouts();
     private final SharedBarrier barrier = new SharedBarrier();
     private final ExecutorService threads = Executors.newCachedThreadPool(
@@ -141,8 +144,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         this.clocks = new GatewayClocks(self, InstantSource.system(), Clock.SYSTEM);
         this.leadership = new Leadership(supervisor, publisher::latest, clocks);
         this.summons = new Summons(supervisor, publisher::latest, workers, whereabouts, threads);
+        this.slowElection = new SlowElection(supervisor);
         this.voterChanges = new VoterChanges(this, supervisor, self, rpc, threads);
-        new ReplicaService(rpc, supervisor).serve(clusterId);
+        this.farewells = new Farewells(workers, incarnations, threads);
+        farewells.serve(() -> supervisor.whyNotAnswering().isEmpty());
+        new ReplicaService(rpc, supervisor).serve(clusterId, farewells);
         voterChanges.serve();
         rpc.handle(LAST_COMMIT, _ -> leadership.readIndex());
         rpc.handle(
@@ -191,16 +197,19 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
 
     /** Makes a call again for as long as there are signs that it only waits for a disk. */
-    private static <T> T outlastingSlowDisks(Supplier<Deadline> signsLapse, Function<Deadline, T> call) {
+    private <T> T outlastingSlowDisks(Supplier<Deadline> signsLapse, Function<Deadline, T> call) {
         Deadline patience = Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE);
         while (true) {
             try {
                 return call.apply(patience);
             } catch (CatalogUnavailable e) {
-                if (signsLapse.get().passed()
-                        || patience.passed()
-                        || Thread.currentThread().isInterrupted()) {
+                if (Thread.currentThread().isInterrupted()) {
                     throw e;
+                }
+                Optional<String> slow = slowElection.reason();
+                if (patience.passed() || (signsLapse.get().passed() && slow.isEmpty())) {
+                    throw slow.map(why -> CatalogRetries.unavailable(new GatewayNotAnswering(why)))
+                            .orElse(e);
                 }
             }
         }
@@ -445,7 +454,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public boolean awaitsSlowWitnesses() {
-        return summons.awaitsSlowDisks() || !panelSlowUntil.passed();
+        return summons.awaitsSlowDisks()
+                || !panelSlowUntil.passed()
+                || slowElection.reason().isPresent();
     }
 
     @Override
@@ -460,6 +471,6 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
     @Override
     public void close() {
-        supervisor.close();
+        supervisor.closeWith(farewells);
     }
 }

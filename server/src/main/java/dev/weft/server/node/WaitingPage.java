@@ -56,9 +56,18 @@ record WaitingPage(SecurityOptions securityOptions, Secret secret, PrintStream t
         return server;
     }
 
+    /** A client may still be asking after a statement that the gateway ran before it restarted. */
+    private static String adviceFor(HttpExchange exchange) {
+        String path = exchange.getRequestURI().getPath();
+        if (path.equals("/v1/statement")) {
+            return ". Nothing was changed; try again later, or at another gateway";
+        }
+        return path.startsWith("/v1/statement/") ? ". The statement may or may not have taken effect" : "";
+    }
+
     private static void answer(HttpExchange exchange, Reason reason, boolean forStrangers) throws IOException {
         String why = forStrangers ? reason.brief() : reason.full();
-        byte[] text = ("This gateway serves nothing, because " + why + "\n").getBytes(UTF_8);
+        byte[] text = ("This gateway serves nothing, because " + why + adviceFor(exchange) + "\n").getBytes(UTF_8);
         int status = switch (exchange.getRequestURI().getPath()) {
             case "/health" -> HTTP_OK;
             case "/ready", "/metrics" -> HTTP_UNAVAILABLE;

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -46,6 +47,7 @@ public final class Incarnations {
 
     private final Path file;
     private final Map<Address, Incarnation> latest = new HashMap<>();
+    private final Map<Address, Incarnation> lastButOne = new HashMap<>();
     private long changes;
 
     /**
@@ -84,7 +86,8 @@ public final class Incarnations {
         for (Incarnation incarnation : lives) {
             if (!latest.containsKey(incarnation.address())
                     || ORDER.compare(incarnation, latest.get(incarnation.address())) > 0) {
-                latest.put(incarnation.address(), incarnation);
+                Optional.ofNullable(latest.put(incarnation.address(), incarnation))
+                        .ifPresent(earlier -> lastButOne.put(earlier.address(), earlier));
                 changes++;
             }
         }
@@ -99,6 +102,11 @@ public final class Incarnations {
 
     synchronized boolean isLatest(Incarnation incarnation) {
         return incarnation.equals(latest.get(incarnation.address()));
+    }
+
+    /** Whether this process has heard of just one later incarnation at that address. */
+    public synchronized boolean isLastButOne(Incarnation incarnation) {
+        return incarnation.equals(lastButOne.get(incarnation.address()));
     }
 
     /** A counter that rises whenever this gateway hears of a later incarnation. */

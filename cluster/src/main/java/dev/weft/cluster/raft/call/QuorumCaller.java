@@ -81,6 +81,10 @@ public final class QuorumCaller {
         }
     }
 
+    public Incarnation incarnation() {
+        return incarnation;
+    }
+
     public boolean isSuperseded() {
         return !incarnations.isLatest(incarnation);
     }

@@ -30,6 +30,7 @@ public final class PanelCaller {
     public static final Duration PATIENCE = Duration.ofMillis(500);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration GLANCE = Duration.ofMillis(150);
 
     /** A witness's disk may be as slow as a gateway's. */
     private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(30);
@@ -85,6 +86,16 @@ public final class PanelCaller {
         Promise look = new Promise(clusterId.get(), seat.token(), 0, Promise.NO_BALLOT, List.of());
         return answerIn(limit.call(witness.address(), () -> rpc.call(witness, WitnessSeat.PROBE, look, TIMEOUT)))
                 .assent();
+    }
+
+    /** Those of the seats that say at once that their disks are slow. */
+    public List<Seat> slowAmong(Collection<Seat> seats) {
+        return FanOut.gather(
+                seats,
+                seat -> rpc.call(placeOf(seat), WitnessSeat.IS_SLOW, null, GLANCE) ? seat : null,
+                _ -> false,
+                GLANCE,
+                threads);
     }
 
     /** A promise of term 0 only looks. */

@@ -47,6 +47,9 @@ public final class WitnessSeat {
     /** Only looks, but fails while the disk takes no writes. */
     static final Endpoint<Promise, Reply> PROBE = new Endpoint<>("witness.probe", Promise.class, Reply.class);
 
+    /** Tells whether the last sync was slow, or the one that is under way is. */
+    static final Endpoint<Void, Boolean> IS_SLOW = new Endpoint<>("witness.is-slow", Void.class, Boolean.class);
+
     /** Returns what the witness remembers afterwards. */
     public static final Endpoint<Showing, Reply> RECORD = new Endpoint<>("witness.record", Showing.class, Reply.class);
 
@@ -130,7 +133,10 @@ public final class WitnessSeat {
     private final long start = RANDOM.nextLong();
     private final Incarnations incarnations;
     private volatile boolean current;
-    private boolean slow;
+    private volatile boolean slow;
+
+    /** From when the write that is under way is slow. */
+    private volatile Optional<Deadline> slowFrom = Optional.empty();
 
     /** From when the disk counts as failed, unless a write succeeds. */
     private volatile Optional<Deadline> failedFrom = Optional.empty();
@@ -176,6 +182,7 @@ public final class WitnessSeat {
             }
             return new Reply(cluster, recall(cluster, look.token), List.of());
         });
+        rpc.handle(IS_SLOW, _ -> slow || slowFrom.filter(Deadline::passed).isPresent());
         rpc.handle(RECORD, showing -> new Reply(clusterFor(showing.cluster), record(showing), List.of()));
     }
 
@@ -281,6 +288,7 @@ public final class WitnessSeat {
 
     private void write(Memory memory) throws IOException {
         Deadline due = Deadline.after(PanelCaller.PATIENCE);
+        slowFrom = Optional.of(due);
         reservedTerm = 0;
         failedFrom = failedFrom.or(() -> Optional.of(Deadline.after(CatalogRetries.SLOW_DISK_PATIENCE)));
         try {
@@ -295,10 +303,12 @@ public final class WitnessSeat {
         } catch (IOException e) {
             failedFrom = Optional.of(Deadline.after(Duration.ZERO));
             throw e;
+        } finally {
+            slow = due.passed();
+            slowFrom = Optional.empty();
         }
         failedFrom = Optional.empty();
         reservedTerm = memory.witnessed.term();
-        slow = due.passed();
     }
 
     private byte[] encode(Memory memory) {

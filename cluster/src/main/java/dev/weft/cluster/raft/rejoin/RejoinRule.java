@@ -39,6 +39,8 @@ import java.util.stream.Stream;
  * that has kept running. The vouchers and the witnesses that have kept running must {@linkplain Panel#isGuardedBy share a node with
  * every quorum}. So every confirmed change is in a voucher's log or known to the witnesses. They all promise a later term, since an
  * absent leader may still count our lost acknowledgement. See journal/serving-with-the-nodes-that-are-up.md.
+ *
+ * <p>Three gateways without witnesses have a fourth way, after an orderly stop: the {@link Farewell}.
  */
 public final class RejoinRule {
     private RejoinRule() {}
@@ -193,6 +195,23 @@ public final class RejoinRule {
                 && answers.stream().allMatch(one -> one.clusterId().equals(newest.clusterId()))
                 && all.stream().noneMatch(one -> one.knowsCommitBeyond(newest.last()));
         return possible ? newest.panels() : List.of();
+    }
+
+    /**
+     * For a gateway that has long waited for a leader: the parts of the answers that leave out the longest logs, the smallest first. It
+     * may hear the witnesses as if the rest were absent, since those may be cut off from what they would need to be elected.
+     */
+    public static List<List<ReplicaStatus>> withoutTheLongest(ReplicaStatus self, List<ReplicaStatus> answers) {
+        return answers.stream()
+                .map(one -> one.last().max(self.last()))
+                .distinct()
+                .sorted()
+                .filter(end -> answers.stream().noneMatch(one -> one.leader() || one.knowsCommitBeyond(end)))
+                .map(end ->
+                        answers.stream().filter(one -> end.reaches(one.last())).toList())
+                .filter(part -> part.size() < answers.size()
+                        && !panelsToHear(self, part).isEmpty())
+                .toList();
     }
 
     /** Most of a panel that binds keep any leader from confirming, without the gateways' help. */

@@ -30,11 +30,15 @@ final class Ballot {
     /** Later than a witness counts as silent, and sooner than Ratis gives up an election and interrupts its threads. */
     private static final Duration STUCK_AFTER = PanelCaller.PATIENCE.plusMillis(100);
 
+    /** Time for a few elections of others, and well within what a {@link HoldUp} lasts. */
+    private static final Duration YIELD_FOR = Duration.ofSeconds(6);
+
     private final Replica replica;
     private final ReplicaLog log;
     private final long term;
     private final long lot = ThreadLocalRandom.current().nextLong();
     private final Deadline end = Deadline.after(WINDOW);
+    private final Deadline yieldsUntil = Deadline.after(YIELD_FOR);
     private final BooleanSupplier answersCount;
     private final Quorum quorum;
     private final Poll poll;
@@ -63,6 +67,16 @@ final class Ballot {
                 .mapToLong(witnessed -> witnessed.termAfter(term))
                 .filter(promised -> promised > term)
                 .max();
+    }
+
+    /** Whether the next election would fail as this one has. It would only raise the term, and keep another gateway from winning. */
+    boolean wouldFailAgain() throws InterruptedIOException {
+        try {
+            return !yieldsUntil.passed() && poll.silentWitnesses().isPresent() && !Reach.isEnough(replica, quorum);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
     }
 
     Duration remaining() {

@@ -175,6 +175,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
         Address voter = receiverOf(request.getServerRequest());
         if (request.getPreVote()) {
+            Ballot last = lastBallot();
+            if (last != null && last.wouldFailAgain()) {
+                return refusal(request, request.getCandidateTerm());
+            }
             ByteBuffer answer = send(voter, VOTE, request.toByteArray(), Ballot.WINDOW);
             FromFollower.read(answer);
             return RequestVoteReplyProto.parseFrom(answer);
@@ -193,6 +197,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         } finally {
             held.endedWith(voter);
         }
+    }
+
+    private synchronized @Nullable Ballot lastBallot() {
+        return ballot;
     }
 
     private synchronized Ballot ballotOf(long term) throws IOException {

@@ -54,6 +54,9 @@ final class Rejoiner {
      */
     private final Deadline earlierElectionsOver = Deadline.after(Ballot.WINDOW.plusMillis(500));
 
+    /** The gateway with the longest log has had some elections' time by then. */
+    private final Deadline leaderDue = Deadline.after(Duration.ofSeconds(8));
+
     /** The lock is fair, so that the operator's step gets its turn among the supervisor's. */
     private final Lock stepping = new ReentrantLock(true);
 
@@ -150,10 +153,22 @@ final class Rejoiner {
                 && !patient
                 && !everyoneAnswered
                 && !replica.gate().isForced()) {
-            Verdict byWitnesses = hearWitnesses(self, answers).orElse(unforced);
+            Verdict byWitnesses = hearWitnesses(self, answers)
+                    .or(() -> recallFarewell(self, answers))
+                    .orElse(unforced);
             unforced = byWitnesses instanceof Wait(String more) && !more.equals(absence)
                     ? new Wait(absence + "; " + more)
                     : byWitnesses;
+        }
+        if (unforced instanceof Bound bound
+                && bound.leaderless()
+                && leaderDue.passed()
+                && !replica.gate().isForced()) {
+            unforced = RejoinRule.withoutTheLongest(self, answers).stream()
+                    .flatMap(part -> hearWitnesses(self, part).stream())
+                    .filter(Bound.class::isInstance)
+                    .findFirst()
+                    .orElse(bound);
         }
         Optional<String> unheard = forced.flatMap(survivors -> survivors.unheardBy(
                 self.address(), answers.stream().map(ReplicaStatus::address).toList()));
@@ -190,6 +205,15 @@ final class Rejoiner {
                 .rejoinedAmong(Stream.concat(Stream.of(self), answers.stream()).toList());
         replica.gate().learn((Bound) verdict);
         return Optional.of(RecoveryAnswer.NOT_WAITING);
+    }
+
+    private Optional<Verdict> recallFarewell(ReplicaStatus self, List<ReplicaStatus> answers) {
+        return answers.stream()
+                .<Verdict>flatMap(
+                        keeper -> Farewells.recall(keeper.address(), replica)
+                                .flatMap(farewell -> farewell.boundFor(self, keeper))
+                                .stream())
+                .findFirst();
     }
 
     /** The others are asked for their promise only once it will help, since it deposes any leader. */

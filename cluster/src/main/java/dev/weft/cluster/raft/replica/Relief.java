@@ -29,7 +29,7 @@ final class Relief implements AutoCloseable {
     private static final Duration PERIOD = Duration.ofMillis(500);
 
     /** The jobs' drivers move with the lead, which a hiccup is not worth. */
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration TIMEOUT = Reach.TIMEOUT.multipliedBy(2);
 
@@ -61,7 +61,9 @@ final class Relief implements AutoCloseable {
 
     private static boolean leadsInVain(Replica replica) throws InterruptedException {
         long term = replica.term();
-        if (!replica.leadsIn(term) || replica.isOnlyVoter()) {
+        // A leader that still gets a read or a commit through keeps the lead, however slow its witnesses are.
+        boolean serves = replica.isLeader() && replica.holdUp().reason().isEmpty();
+        if (serves || !replica.leadsIn(term) || replica.isOnlyVoter()) {
             return false;
         }
         Quorum quorum = replica.quorum(term);

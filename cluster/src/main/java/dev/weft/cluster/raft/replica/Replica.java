@@ -256,6 +256,11 @@ public final class Replica implements AutoCloseable {
                         new Promises(quorumCaller, term(), raftLog.getFlushIndex(), bound.max(machine.applied())));
     }
 
+    /** Whether {@link #close} has ended Ratis in time. */
+    boolean isOver() {
+        return closer.isDone();
+    }
+
     /** A reason to think that the folder is older than what this gateway has confirmed. It outlasts a restart. */
     Optional<String> doubt() {
         return doubt;

@@ -68,6 +68,10 @@ final class ReplicaCloser {
         Uninterruptibles.joinUninterruptibly(beginClosing(), CLOSE_TIMEOUT);
     }
 
+    synchronized boolean isDone() {
+        return closer != null && !closer.isAlive();
+    }
+
     private synchronized Thread beginClosing() {
         if (closer == null) {
             closer = Thread.ofPlatform().daemon().name("catalog-close").start(this::closeServer);

@@ -1,5 +1,7 @@
 package dev.weft.cluster.raft.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weft.cluster.base.Indivisible;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.GatewayNotAnswering;
@@ -7,6 +9,7 @@ import dev.weft.cluster.raft.call.QuorumCaller.Stamp;
 import dev.weft.cluster.raft.rejoin.ReplicaStatus;
 import dev.weft.cluster.raft.replica.RatisTransport.FromFollower;
 import dev.weft.cluster.raft.replica.RatisTransport.FromLeader;
+import dev.weft.cluster.rpc.Address;
 import dev.weft.cluster.rpc.Endpoint;
 import dev.weft.cluster.rpc.Rpc;
 import dev.weft.cluster.rpc.RpcMessage;
@@ -29,7 +32,7 @@ public final class ReplicaService {
         this.supervisor = supervisor;
     }
 
-    public void serve(Supplier<String> clusterId) {
+    public void serve(Supplier<String> clusterId, Farewells farewells) {
         serve(
                 RatisTransport.VOTE,
                 (replica, in) -> withLast(replica, replica.voter().vote(RequestVoteRequestProto.parseFrom(in))));
@@ -56,6 +59,11 @@ public final class ReplicaService {
         serve(
                 LeadersWord.ASK,
                 (replica, _) -> Json.toBytes(replica.holdUp().explanation().orElse("")));
+        serve(
+                Farewells.RECALL,
+                (_, in) -> Json.toBytes(farewells
+                        .keptFor(Json.read(UTF_8.decode(in).toString(), Address.class))
+                        .orElse(null)));
         serve(Loyalty.ASK, (replica, _) -> Json.toBytes(replica.loyalty()));
         serve(ReplicaStatus.ASK, (replica, _) -> Json.toBytes(replica.status(clusterId.get())));
     }

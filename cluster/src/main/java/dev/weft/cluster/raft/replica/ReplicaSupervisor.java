@@ -18,8 +18,10 @@ import dev.weft.cluster.raft.jury.Timeline;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.log.LogPosition;
 import dev.weft.cluster.raft.log.LogTail;
+import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.PanelCaller;
 import dev.weft.cluster.raft.rejoin.ColdStart;
+import dev.weft.cluster.raft.rejoin.Farewell;
 import dev.weft.cluster.raft.rejoin.MoveRule;
 import dev.weft.cluster.raft.rejoin.RecoveryAnswer;
 import dev.weft.cluster.raft.rejoin.ReplicaStatus;
@@ -481,8 +483,42 @@ public final class ReplicaSupervisor implements AutoCloseable {
         return damaged;
     }
 
+    /** Closes, and leaves word of all that was promised if that can spare the next start a wait. */
+    public synchronized void closeWith(Farewells farewells) {
+        try {
+            running()
+                    .ifPresent(now -> farewellOf(now.replica)
+                            .ifPresent(word ->
+                                    farewells.say(now.replica.quorumCaller().incarnation(), word)));
+        } finally {
+            close();
+        }
+    }
+
+    /** Ratis may write and send until it has closed, so the folder is read afterwards. */
+    private Optional<Farewell> farewellOf(Replica replica) {
+        try {
+            Set<Address> voters = replica.voters().all();
+            List<Panel> panels = replica.log().panels(replica.term());
+            close();
+            if (!Farewell.canBeKept(voters, panels) || !replica.isOver()) {
+                return Optional.empty();
+            }
+            LogPosition last = folder.survey().last();
+            return replica.promises()
+                    .filter(promises -> promises.areKeptBy(last))
+                    .map(promises -> new Farewell(promises.term(), last, voters, panels));
+        } catch (IOException | ClusterException e) {
+            log.debug(e, "The catalog's folder does not show what was promised");
+            return Optional.empty();
+        }
+    }
+
     @Override
     public synchronized void close() {
+        if (closed) {
+            return;
+        }
         closed = true;
         loop.close();
         scrubber.close();

@@ -3,6 +3,7 @@ package dev.weft.cluster.raft.replica;
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +66,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -362,6 +364,23 @@ final class ResumedGatewayTest {
         put(second, "new");
         workersDisk.slowDown(Duration.ZERO);
         assertThat(awaitRead(third)).isEqualTo("new");
+    }
+
+    @Test
+    void aReadOutwaitsAnElectionBehindSlowWitnesses() {
+        start(3);
+        workersDisk.slowDown(CatalogRetries.PATIENCE.plusSeconds(3));
+        cutOff.addAll(catalogs.keySet());
+        await("the lead to end", () -> catalogs.values().stream().noneMatch(RaftCatalog::isLeader));
+        cutOff.removeAll(List.of(second, third));
+        RaftCatalog catalog = catalogs.get(second);
+        await("the sign of slow disks", catalog::awaitsSlowWitnesses);
+
+        var read = CompletableFuture.supplyAsync(catalog::snapshot, Thread::startVirtualThread);
+        assertThatThrownBy(() -> read.get(CatalogRetries.PATIENCE.toSeconds() + 2, SECONDS))
+                .isInstanceOf(TimeoutException.class);
+        workersDisk.slowDown(Duration.ZERO);
+        assertThat(read.join().get("key", String.class)).contains("old");
     }
 
     /** A slow witness that restarts has promised all the terms that it had reserved. */

@@ -33,8 +33,10 @@ final class Manual {
     /** While the witnesses change, both the old ones and the new are needed. A fault that comes just then finds them so. */
     private Stream<List<ModelWorker>> witnesses(Set<ModelGateway> gateways) {
         ModelGateway newest = Collections.max(
-                world.gateways.stream().filter(one -> gateways.stream().anyMatch(other -> other.reaches(one))).toList(),
-                comparing((ModelGateway one) -> one.memory.log.last()).thenComparing(one -> one.memory.commit));
+                world.gateways.stream()
+                        .filter(one -> gateways.stream().anyMatch(other -> other.reaches(one)))
+                        .toList(),
+                comparing((ModelGateway one) -> one.memory.log.last()).thenComparingLong(one -> one.memory.commit));
         return newest.panelsInLog().stream()
                 .map(panel -> panel.seats().stream().map(world::worker).toList());
     }

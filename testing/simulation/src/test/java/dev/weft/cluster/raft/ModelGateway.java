@@ -17,6 +17,7 @@ import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
+import dev.weft.cluster.raft.rejoin.Farewell;
 import dev.weft.cluster.raft.rejoin.RejoinRule;
 import dev.weft.cluster.raft.rejoin.ReplicaStatus;
 import dev.weft.cluster.raft.rejoin.VoterGate;
@@ -281,6 +282,30 @@ final class ModelGateway extends ModelNode {
                         .isPresent()) {
             memory.changeGate(VoterGate::vouchedFor);
         }
+    }
+
+    /** As {@code Farewells}, except that it is also said while both others are present. */
+    void stopInOrder() {
+        Farewell farewell = new Farewell(memory.knownTerm(), memory.log.last(), world.voters.all(), panels());
+        List<ModelGateway> keepers = others().stream()
+                .filter(other ->
+                        runs() && memory.caughtUp() && Farewell.canBeKept(farewell.voters(), farewell.panels()))
+                .filter(other -> reaches(other) && other.memory.caughtUp())
+                .limit(plants(Plant.FAREWELL_IS_SAID_TO_BOTH) ? 2 : 1)
+                .toList();
+        for (ModelGateway keeper : keepers) {
+            keeper.memory.farewells.put(address, farewell);
+            keeper.memory.nextLives.remove(address);
+        }
+        up = false;
+    }
+
+    Optional<Farewell> farewellFor(Address asker, Object life) {
+        boolean isNext = memory.nextLives.computeIfAbsent(asker, _ -> life).equals(life);
+        if (!isNext && !plants(Plant.FAREWELL_SERVES_EVERY_LATER_LIFE)) {
+            memory.farewells.remove(asker);
+        }
+        return Optional.ofNullable(memory.farewells.get(asker));
     }
 
     Loyalty loyalty() {

@@ -6,6 +6,7 @@ import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum.Word;
 import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.raft.rejoin.Farewell;
 import dev.weft.cluster.raft.rejoin.ReplicaStatus;
 import dev.weft.cluster.raft.rejoin.VoterGate;
 import dev.weft.cluster.rpc.Address;
@@ -36,6 +37,12 @@ final class ModelMemory {
     boolean mayBeForced;
     long termToPromise;
     boolean othersHavePromised;
+    Object life = new Object();
+
+    /** The farewells that this gateway keeps, and the one later life of each sayer that it has heard of. */
+    final Map<Address, Farewell> farewells = new HashMap<>();
+
+    final Map<Address, Object> nextLives = new HashMap<>();
     final VoterGate gate = new VoterGate();
     private final List<Consumer<VoterGate>> gateChanges = new ArrayList<>();
 
@@ -71,6 +78,7 @@ final class ModelMemory {
         final Map<Seat, Witnessed> witnessed = new HashMap<>();
         final Map<Seat, Answer> answers = new HashMap<>();
         final List<ReplicaStatus> statuses = new ArrayList<>();
+        final Map<Address, Farewell> farewells = new HashMap<>();
         long witnessesAskedAt = -1;
         long promisedTerm;
         long readIndex;
@@ -92,6 +100,7 @@ final class ModelMemory {
             copy.words.putAll(words);
             copy.witnessed.putAll(witnessed);
             copy.statuses.addAll(statuses);
+            copy.farewells.putAll(farewells);
             copy.witnessesAskedAt = witnessesAskedAt;
             copy.promisedTerm = promisedTerm;
             copy.readIndex = readIndex;
@@ -139,6 +148,9 @@ final class ModelMemory {
         copy.leaderHeardAt = leaderHeardAt;
         copy.leads = leads;
         copy.ledTerm = ledTerm;
+        copy.life = life;
+        copy.farewells.putAll(farewells);
+        copy.nextLives.putAll(nextLives);
         copy.termToPromise = termToPromise;
         copy.othersHavePromised = othersHavePromised;
         gateChanges.forEach(copy::changeGate);

@@ -8,6 +8,7 @@ import dev.weft.cluster.raft.panel.Panel.Seat;
 import dev.weft.cluster.raft.panel.Quorum;
 import dev.weft.cluster.raft.panel.WitnessSeat.Answer;
 import dev.weft.cluster.raft.panel.Witnessed;
+import dev.weft.cluster.raft.rejoin.Farewell;
 import dev.weft.cluster.raft.rejoin.RejoinRule;
 import dev.weft.cluster.raft.rejoin.RejoinRule.Bound;
 import dev.weft.cluster.raft.rejoin.RejoinRule.Provisional;
@@ -17,12 +18,17 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The questions of a {@link ModelGateway} that has restarted, as in {@code Rejoiner}. */
 final class ModelRejoiner {
     private static final int EARLIER_ELECTIONS_OVER = ModelGateway.WINDOW + 10;
 
+    private static final int LEADER_DUE = 160;
+
     private final ModelGateway self;
+
+    private record Said(ReplicaStatus status, Optional<Farewell> farewell) {}
 
     ModelRejoiner(ModelGateway self) {
         this.self = self;
@@ -37,8 +43,11 @@ final class ModelRejoiner {
                 self.ask(
                         started,
                         other,
-                        () -> Optional.of(other.status()),
-                        (round, status) -> round.statuses.add(status));
+                        () -> Optional.of(new Said(other.status(), other.farewellFor(self.address, memory.life))),
+                        (round, said) -> {
+                            round.statuses.add(said.status);
+                            said.farewell.ifPresent(word -> round.farewells.put(other.address, word));
+                        });
             }
             return;
         }
@@ -66,7 +75,15 @@ final class ModelRejoiner {
         if (round.startedAt < EARLIER_ELECTIONS_OVER && !everyoneAnswered) {
             return;
         }
-        if (verdict instanceof Bound bound) {
+        List<List<ReplicaStatus>> parts = RejoinRule.withoutTheLongest(own, answers);
+        // The product tries the parts in turn, and keeps the bound that it had if none serves.
+        if (!parts.isEmpty() && isOverdue()) {
+            List<ReplicaStatus> part = parts.get((int) (round.number % parts.size()));
+            ask(
+                    seatsToHear(own, part),
+                    Stream.concat(Stream.of(own), part.stream()).toList(),
+                    0);
+        } else if (verdict instanceof Bound bound) {
             learn(bound, "rejoined");
         } else if (verdict instanceof Provisional provisional && self.plants(Plant.COLD_START_HEARS_NO_PAIR)) {
             learn(provisional.bound(), "rejoined");
@@ -79,7 +96,23 @@ final class ModelRejoiner {
             }
         } else if (!everyoneAnswered && !seatsToHear(own, answers).isEmpty()) {
             ask(seatsToHear(own, answers), round.statuses, 0);
+        } else if (!everyoneAnswered) {
+            for (ReplicaStatus keeper : answers) {
+                Optional.ofNullable(round.farewells.get(keeper.address()))
+                        .flatMap(farewell -> farewell.boundFor(own, keeper))
+                        .ifPresent(bound -> learn(bound, "rejoined by its farewell"));
+            }
         }
+    }
+
+    /** Now and then it takes the higher bound again, which safety must allow. */
+    private boolean isOverdue() {
+        ModelMemory memory = self.memory;
+        return memory.clock > LEADER_DUE
+                && memory.clock / LEADER_DUE % 4 > 0
+                && !memory.gate.isShut()
+                && !memory.mayBeForced
+                && !self.plants(Plant.RESTART_WAITS_FOR_THE_LONGEST_LOG);
     }
 
     private Set<Seat> seatsToHear(ReplicaStatus own, List<ReplicaStatus> answers) {

@@ -48,7 +48,9 @@ final class WitnessSchedule {
         MOST_FORGET_AS_SEATS_ARE_REPLACED,
         /** Harmless. As under a binding panel, but the first worker is resumed or put back too, and no odd panel gets named. */
         A_WITNESS_OF_AN_EVEN_PANEL_FORGETS_TOO,
-        A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO;
+        A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO,
+        /** Harmless. There are three gateways and at first at most one worker, and a gateway often stops in order before it starts. */
+        ORDERLY_STOPS;
 
         boolean letsMostForgetUnderABindingPanel() {
             return this == MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL || replacesSeats() || letsAWitnessForget();
@@ -106,6 +108,7 @@ final class WitnessSchedule {
             case MOST_GATEWAYS_FORGET_UNDER_A_BINDING_PANEL ->
                 new ModelWorld(random, plant, pick(List.of(3, 3, 5)), pick(List.of(3, 3, 4, 5, 7)));
             case RESUMED_BESIDE_A_SIXTH_VOTE -> new ModelWorld(random, plant, 5, pick(List.of(1, 2)));
+            case ORDERLY_STOPS -> new ModelWorld(random, plant, 3, pick(List.of(0, 0, 0, 1)));
             case TWO_RESUMED_BESIDE_A_PAIR -> new ModelWorld(random, plant, 5, 2);
             case MOST_ON_OLD_DISKS_BESIDE_A_PAIR -> new ModelWorld(random, plant, pick(List.of(3, 3, 5)), 2);
             case MOST_FORGET_AS_SEATS_ARE_REPLACED, A_WITNESS_OF_AN_ODD_PANEL_FORGETS_TOO ->
@@ -222,6 +225,7 @@ final class WitnessSchedule {
         Collections.shuffle(culprits, random);
         int count = switch (breach) {
             case NONE,
+                    ORDERLY_STOPS,
                     WITNESSES_ARE_PUT_BACK_TOO,
                     RESUMED_WITHOUT_A_BINDING_PANEL,
                     MOST_GATEWAYS_FORGET,
@@ -288,9 +292,14 @@ final class WitnessSchedule {
             world.workers.forEach(worker -> worker.up = true);
         }
         awaitService("after the loss of a minority of the gateways and a worker");
-        if (world.workers.stream().anyMatch(worker -> worker.up && !worker.draining)) {
+        boolean inOrder = breach == Breach.ORDERLY_STOPS && world.workers.isEmpty();
+        if (inOrder || world.workers.stream().anyMatch(worker -> worker.up && !worker.draining)) {
             ModelGateway restarted =
                     pick(world.gateways.stream().filter(ModelNode::runs).toList());
+            if (inOrder) {
+                restarted.stopInOrder();
+                restarted.up = true;
+            }
             restarted.memory = restarted.memory.boot();
             awaitService("after a restart while a minority is down");
         }
@@ -462,7 +471,7 @@ final class WitnessSchedule {
                 .orElseThrow();
         boolean bound = all(one -> one.memory.log.panels(heardByAll).stream().allMatch(Panel::binds));
         boolean allowed = switch (breach) {
-            case NONE, WITNESSES_ARE_PUT_BACK_TOO -> minority && (bound || fault != Fault.RESUME);
+            case NONE, ORDERLY_STOPS, WITNESSES_ARE_PUT_BACK_TOO -> minority && (bound || fault != Fault.RESUME);
             case RESUMED_WITHOUT_A_BINDING_PANEL -> minority;
             case MOST_GATEWAYS_FORGET -> bound || fault != Fault.RESUME;
             case TWO_RESUMED_BESIDE_A_PAIR -> minority;
@@ -524,6 +533,9 @@ final class WitnessSchedule {
     }
 
     private void start(ModelGateway gateway, ModelMemory memory, String how) {
+        if (breach == Breach.ORDERLY_STOPS && memory != gateway.memory && random.nextInt(3) > 0) {
+            gateway.stopInOrder();
+        }
         gateway.memory = memory;
         gateway.up = true;
         gateway.paused = false;

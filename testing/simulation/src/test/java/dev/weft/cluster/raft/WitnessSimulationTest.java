@@ -72,7 +72,7 @@ final class WitnessSimulationTest {
         assertThatSomeScheduleFails(
                 36, Plant.SIXTH_VOTE_ENDS_WITH_ITS_WORKER, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
         assertThatSomeScheduleFails(
-                8999, Plant.VOTES_OF_FORKED_LOGS_COUNT, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
+                9484, Plant.VOTES_OF_FORKED_LOGS_COUNT, Breach.RESUMED_BESIDE_A_SIXTH_VOTE, "confirmed");
     }
 
     @ParameterizedTest
@@ -88,7 +88,7 @@ final class WitnessSimulationTest {
         "LEADER_WITHOUT_WITNESSES_STAYS, 0",
         "KEEPER_NAMES_A_SILENT_PANEL, 432",
         "REJOINS_ONLY_IF_ALL_OF_THE_CORE_ANSWER, 6",
-        "RUNNING_MAJORITY_VOUCHES_FOR_NOBODY, 134",
+        "RUNNING_MAJORITY_VOUCHES_FOR_NOBODY, 673",
         "CORE_NAMES_NO_WITNESS, 589"
     })
     void theManualsPromiseNeedsEachRule(Plant plant, long firstSeed) {
@@ -107,11 +107,19 @@ final class WitnessSimulationTest {
 
     /** The restarted gateway has heard of entries that only one has, which is cut off from the others. */
     @Test
-    @KnownBug(value = "restart-waits-for-a-gateway-that-cannot-be-elected", failsWith = "no commit follows")
     void aRestartBesideACutOffGatewayWithTheLongestLogElectsAnother() {
-        ModelWorld world = new ModelWorld(new Random(0), Plant.NONE, 3, 3);
+        assertThat(commitsAfterARestartBesideACutOffLeader(Plant.NONE)).isTrue();
+        assertThat(commitsAfterARestartBesideACutOffLeader(Plant.RESTART_WAITS_FOR_THE_LONGEST_LOG))
+                .isFalse();
+    }
+
+    private static boolean commitsAfterARestartBesideACutOffLeader(Plant plant) {
+        ModelWorld world = new ModelWorld(new Random(0), plant, 3, 3);
         world.runUntil(() -> world.confirmed.size() > 20);
-        ModelGateway leader = world.gateways.stream().filter(one -> one.memory.leads).findFirst().orElseThrow();
+        ModelGateway leader = world.gateways.stream()
+                .filter(one -> one.memory.leads)
+                .findFirst()
+                .orElseThrow();
         ModelGateway restarted = leader.others().getFirst();
         ModelGateway third = leader.others().getLast();
         restarted.up = false;
@@ -122,9 +130,8 @@ final class WitnessSimulationTest {
         restarted.memory = restarted.memory.boot();
         restarted.up = true;
 
-        assertThat(new Manual(world, Set.of()).promisesService() && commitsSoon(world))
-                .withFailMessage("The manual promises service, and no commit follows")
-                .isTrue();
+        assertThat(new Manual(world, Set.of()).promisesService()).isTrue();
+        return commitsSoon(world);
     }
 
     @Test
@@ -152,6 +159,14 @@ final class WitnessSimulationTest {
         long end = world.now + 2000;
         world.runUntil(() -> world.confirmed.size() > confirmed || world.now == end);
         return world.confirmed.size() > confirmed;
+    }
+
+    @Test
+    void aFarewellLosesNothingIfOneGatewayKeepsItForOneLife() {
+        assertThat(Seeds.run(Seeds.count(200), seed -> WitnessSchedule.run(seed, Plant.NONE, Breach.ORDERLY_STOPS)))
+                .containsKey("rejoined by its farewell");
+        assertThatSomeScheduleFails(29, Plant.FAREWELL_SERVES_EVERY_LATER_LIFE, Breach.ORDERLY_STOPS, "confirmed");
+        assertThatSomeScheduleFails(1555, Plant.FAREWELL_IS_SAID_TO_BOTH, Breach.ORDERLY_STOPS, "confirmed");
     }
 
     @Test
@@ -239,7 +254,7 @@ final class WitnessSimulationTest {
 
     /** Witnesses name the end of a false branch that its holders have dropped, which may have been confirmed for all that anyone knows. */
     @ParameterizedTest
-    @CsvSource({"4845", "5486", "34676"})
+    @CsvSource({"4845", "5486", "8705"})
     void aRecoveryEndsTheStopAfterADroppedBranch(long seed) {
         assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).containsKey("recovered");
     }
@@ -324,7 +339,7 @@ final class WitnessSimulationTest {
         "MAJORITY_READS, 44, A read",
         "READS_AT_THE_LEADERS_COMMIT, 754, A read",
         "ENTRIES_HAVE_NO_NONCE, 39, confirmed",
-        "FORKED_CANDIDATE_KEEPS_ITS_LOG, 1973, does not serve",
+        "FORKED_CANDIDATE_KEEPS_ITS_LOG, 5583, does not serve",
         "WITNESS_PROMISES_NOTHING, 487, confirmed",
         "WITNESS_TAKES_ANY_ENTRY_OF_ITS_TERM, 3758, confirmed",
         "EMPTY_WITNESS_KEEPS_ITS_SEAT, 303, confirmed",
@@ -400,7 +415,7 @@ final class WitnessSimulationTest {
 
     /** These are the assumptions in docs/guarantees.md. */
     @ParameterizedTest
-    @CsvSource({"RESUMED_WITHOUT_A_BINDING_PANEL, 666", "MOST_GATEWAYS_FORGET, 6"})
+    @CsvSource({"RESUMED_WITHOUT_A_BINDING_PANEL, 1473", "MOST_GATEWAYS_FORGET, 6"})
     void eachAssumptionIsNeeded(Breach breach, long firstSeed) {
         assertThatSomeScheduleFails(firstSeed, Plant.NONE, breach, "confirmed");
     }
