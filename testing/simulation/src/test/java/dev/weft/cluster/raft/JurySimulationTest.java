@@ -246,8 +246,9 @@ final class JurySimulationTest {
                 }
                 case 7 -> {
                     snapshot = isGuarded() ? List.copyOf(history) : List.of();
-                    oddSinceTheSnapshot = history.stream()
-                            .skip(confirmed.revision())
+                    oddSinceTheSnapshot = Stream.concat(
+                                    Stream.of(confirmed, history.getLast()),
+                                    history.stream().skip(confirmed.revision()))
                             .map(State::jury)
                             .anyMatch(Schedule::isOdd);
                 }
