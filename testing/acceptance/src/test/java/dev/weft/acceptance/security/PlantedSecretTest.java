@@ -248,6 +248,47 @@ final class PlantedSecretTest {
     }
 
     @Test
+    void inspectAloneShowsNoCounts() {
+        Sql lou = user("lou");
+        run(
+                admin,
+                "CREATE TABLE counted AS " + ROWS,
+                model("tally", "counted"),
+                "TRAIN MODEL tally FOR 1 ITERATION",
+                "GRANT INSPECT ON MODEL tally TO lou");
+        String counts = "SELECT source_rows FROM system.jobs WHERE model = 'tally'";
+
+        assertThat(lou.column(counts)).containsOnlyNulls();
+        admin.run("GRANT SCORE ON MODEL tally TO lou");
+        assertThat(lou.column(counts)).isNotEmpty().doesNotContainNull();
+    }
+
+    @Test
+    void aRefitConfirmsNoGuessOfAClosedOwner() {
+        Sql lyn = creator("lyn");
+        run(admin, "CREATE TABLE riddle AS " + ROWS);
+        Stream.of("right", "wrong")
+                .forEach(guess -> run(
+                        admin,
+                        model("by_" + guess, "riddle"),
+                        "TRAIN MODEL by_%s FOR 1 ITERATION".formatted(guess),
+                        "ALTER MODEL by_%s SET AUTHORIZATION lyn".formatted(guess)));
+        run(
+                lyn,
+                "CREATE TABLE right_guess AS " + ROWS,
+                "CREATE TABLE wrong_guess AS " + ROWS.replace(SECRET, "PUBLIC"));
+        String refit = "ALTER MODEL by_%1$s REFIT AS SELECT * FROM %1$s_guess";
+
+        assertThat(Stream.of("right", "wrong")
+                        .map(guess -> lyn.rows(refit.formatted(guess))
+                                .getFirst()
+                                .getLast()
+                                .toString()))
+                .allSatisfy(changes ->
+                        assertThat(changes).contains("are told what changed").doesNotContain("note"));
+    }
+
+    @Test
     void anAdministratorsPromotionOpensNoSourceToAUser() {
         Sql max = creator("max");
         run(max, "CREATE TABLE toy AS " + OPEN_ROWS, model("his", "toy"));

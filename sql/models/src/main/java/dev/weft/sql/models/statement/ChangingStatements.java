@@ -157,7 +157,7 @@ record ChangingStatements(
                         .update(snapshot -> rider.apply(change.lease()
                                         .guardAndEnd(ModelChanges.redefineUntrained(snapshot, seen, next)))
                                 .build());
-                return List.of(Arrays.asList(seen.name(), null, false, changes));
+                return List.of(Arrays.asList(seen.name(), null, false, told(changes, seen, context)));
             }
 
             planner.checkTrainable(next, 0);
@@ -183,7 +183,7 @@ record ChangingStatements(
                             validator,
                             readsSameLabelsOtherwise(old, encoding, inDoubt),
                             rider),
-                    changes);
+                    told(changes, seen, context));
         }
     }
 
@@ -341,8 +341,16 @@ record ChangingStatements(
                     access.provenanceFor(seen.definition().source().user(), snapshot, candidate)
                             .readings());
 
-            return result(seen, change.promote(goingOn, version, defined.inputs(), rider), changes);
+            return result(
+                    seen, change.promote(goingOn, version, defined.inputs(), rider), told(changes, seen, context));
         }
+    }
+
+    /** What has changed tells what the inputs were, as whether they had a category that the sender has guessed. */
+    private List<String> told(List<String> changes, Model before, Command.Context context) {
+        return access.permissions(context.scope()).seesInputsOf(before)
+                ? changes
+                : List.of("Only those who may see the model's inputs are told what changed");
     }
 
     private void noteNeeded(Snapshot snapshot, Model model, TrainingRecipe next, List<String> changes) {

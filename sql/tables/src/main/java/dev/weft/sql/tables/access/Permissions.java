@@ -273,9 +273,12 @@ public final class Permissions {
 
     private boolean inspects(Model model) {
         Provenance provenance = Provenance.of(snapshot, model);
+        Securable object = new Securable.Model(model.name());
         return always(at -> {
-            Rights rights = at.on(Models.key(model.name()));
-            return at.grants(rights, Set.of(Privilege.INSPECT)) && OpenedSources.cover(rights, at.names(), provenance);
+            Rights rights = at.on(object.key());
+            return (at.may(Privilege.SELECT, object) || at.may(Privilege.SCORE, object))
+                    && at.grants(rights, Set.of(Privilege.INSPECT))
+                    && OpenedSources.cover(rights, at.names(), provenance);
         });
     }
 

@@ -87,6 +87,24 @@ final class ContentAgeTest {
                 .isTrue();
     }
 
+    /** The run read its table directly as well. Format 3 recorded the same for one that read only the view. */
+    @Test
+    @KnownBug(value = "format-3-run-counts-as-read-through-a-view", failsWith = "a reading outside the view")
+    void aForgottenRunOfFormat3TakesTheRightToItsTables() {
+        var run = new EarlierSources.Query(
+                Set.of("id of a table"),
+                Set.of(new EarlierSources.View(
+                        Readings.digest(VIEW), Readings.digest(view("wide").definition()))),
+                Set.of());
+        Model model = Models.get(catalog.snapshot(), "original");
+        commit(change -> change.put(Provenance.key(model), new ProvenanceMigration.Earlier(List.of(run))));
+
+        assertThat(Provenance.of(migrated(catalog.snapshot()), model).readings())
+                .filteredOn(reading -> reading.source().lineage().equals("id of a table"))
+                .as("a reading outside the view")
+                .anyMatch(reading -> reading.through().isEmpty());
+    }
+
     @Test
     void aCloneInAnEarlierReleasesBackupIsDatedBeforeItsFileIsRenamed() {
         narrowTheViewAndLeaveOnlyAClone();
