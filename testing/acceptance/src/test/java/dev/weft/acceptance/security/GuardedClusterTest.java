@@ -233,7 +233,7 @@ final class GuardedClusterTest {
         cluster.weft("copier", passwordOf("copier"), "backup", folder).orThrow();
         assertThat(cluster.http("https", cluster.port(0), "POST", "/weft/backups/v9", signedInAs("copier"))
                         .body())
-                .startsWith("This gateway speaks v5 of the backup protocol");
+                .startsWith("This gateway speaks v6 of the backup protocol");
     }
 
     @Test
