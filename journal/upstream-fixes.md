@@ -99,3 +99,17 @@ Someone who did not write the mends tried them.
 | The new code and tests beside Trino's fixes, by reading and by runs of six equal words | The beginning of a day and `$history` followed Trino's steps, and about twenty examples, three messages and a comment were Trino's or nearly so. They were written anew. What is still alike is a rule or a single call: the places of a quotient, the limits of the beta distribution, a clamp, and `BigInteger` for a padded decimal |
 
 `FullHeapTest` used `beta_cdf` of 1e30 for a loop that never leaves a library, and that call is now refused. It nests very many of the slowest calls that are left, within one row. That is weaker, since the lambdas' own checkpoints can stop it too. [A second reader](promise-checks.md) agreed, and `CheckpointAgentTest` now stops the library's own loop.
+
+## By their tests
+
+The choice by subject had missed seven more, which an outside test of bcc05fe3 named: 2c102e84, 7759419f, cfceee1b, a691385f, 622b6962, edb47fc6 and dcefd2ba. All are taken.
+To list the commits that touch tests of queries, functions or rules gave 330 subjects again, which is the same weak step. So a script took the SQL out of Trino's tests at 483 and at f7cd6c16f99, and we ran the 1,467 assertions that are new, with their values both as constants and as columns.
+
+| Outcome | Assertions | What we made of them |
+|---|---|---|
+| The same answer | 787 | |
+| Refused, or the expected value was | 428 | New syntax, functions and types of intervals |
+| Another answer, or none of the expected error | 166 | Three faults: [routines](bugs/routine-got-the-code-of-another.md), [the last second](bugs/last-second-of-a-timestamp-wrapped-round.md), and `numeric_histogram` with extreme values or weights, which stays. We read up to seven of each test class. The others are 484's conventions for intervals, JSON and NaN, last bits, repeated local times, and rows with NULL under `ALL`, where we follow the standard |
+| An internal error | 86 | We took [variants](bugs/variants-from-arrays-overran-their-room.md), which can also be wrong, and one cast. Most others are values far out of range. Four are ordinary and stay: a pattern with `ALL ROWS` over two names of one key (8429313a), a table function in a recursion (afd741ea), a subquery over both sides of an outer join (54595793), and a text with over fifteen digits of a second (8d256fbb) |
+
+The script cannot run tests that build plans or pages in Java. For those we searched the commits' whole messages for words such as "wrong" and "lost", and read the beginnings of about a hundred. Two about Parquet's `VARIANT` in other engines' files (57e01928, 0d08ed36) were not run, and nor were the five above.

@@ -125,3 +125,7 @@ SELECT second(CAST(TIMESTAMP '2026-12-31 23:59:59.499600' AS timestamp(0) with t
 SELECT CAST(v AS varchar) text, CAST(v AS decimal(20, 12)) number FROM (SELECT CAST(REAL '0.1' AS variant) v);
 > text | number
 > 1.0E-1 | 0.100000000000
+
+SELECT minute(CAST(TIMESTAMP '2026-03-01 08:14:59.99999999996' AS timestamp(8) with time zone)) carried;
+> carried
+> 15

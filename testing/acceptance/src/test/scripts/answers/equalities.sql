@@ -81,3 +81,9 @@ SELECT DISTINCT CAST(b.x AS varchar) AS partner FROM (VALUES 0e0, 5e0) a(x) LEFT
 SELECT count(DISTINCT m) n, min(m IS NOT DISTINCT FROM m) alike FROM (SELECT map(ARRAY[nan(), 1], ARRAY[n / 2, 0]) m FROM UNNEST(sequence(0, 3)) t(n));
 > n | alike
 > 2 | true
+
+-- Variants are grouped by their own bytes, wherever they lie in their block.
+SELECT count(DISTINCT words) lists, count(DISTINCT word) words FROM (
+    SELECT transform(sequence(1, 3), k -> CAST(lpad('', n % 20 * k, 'x') AS variant)) words FROM UNNEST(sequence(1, 60)) t(n)), UNNEST(words) u(word);
+> lists | words
+> 20 | 40

@@ -41,3 +41,11 @@ SELECT year(CAST('294246-12-31' AS timestamp(6))) AS last, year(CAST(' -290307-0
     to_milliseconds(TIMESTAMP '2031-05-01 08:00:00.000500700' - TIMESTAMP '2031-05-01 08:00:00.000000700') AS one;
 > last | first | rounded | none | one
 > 294246 | -290307 | 294247 | 0 | 1
+
+-- The last second of the type does not wrap round to the first.
+SELECT try_cast(t AS timestamp(6)) micros, try_cast(t AS timestamp(8)) finer, try_cast('294247-01-10 04:00:54.9' AS timestamp(9)) written
+FROM (VALUES TIMESTAMP '294247-01-10 04:00:54.775807999') v(t);
+> micros | finer | written
+> NULL | NULL | NULL
+SELECT TIMESTAMP '294247-01-10 04:00:54.900000';
+> ERROR: line 1:8: The timestamp is out of range

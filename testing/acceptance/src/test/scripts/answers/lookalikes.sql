@@ -104,3 +104,20 @@ SELECT transform(ARRAY[k], x -> x.length())[1] AS n, (SELECT max(s.length()) FRO
 > 3 | 3
 SELECT (SELECT s.length()) FROM receivers GROUP BY k;
 > ERROR: line 1:16: Subquery uses 's' which must appear in GROUP BY clause
+
+-- Two routines differ if their callees do, if only in what they do with NULL.
+WITH FUNCTION filled(x bigint) RETURNS bigint CALLED ON NULL INPUT RETURN coalesce(x, -7),
+    FUNCTION caller(x bigint) RETURNS bigint RETURN filled(x)
+SELECT caller(nullif(n, 1)) AS result FROM UNNEST(sequence(1, 1)) t(n);
+> result
+> -7
+WITH FUNCTION filled(x bigint) RETURNS bigint RETURNS NULL ON NULL INPUT RETURN coalesce(x, -7),
+    FUNCTION caller(x bigint) RETURNS bigint RETURN filled(x)
+SELECT caller(nullif(n, 1)) AS result FROM UNNEST(sequence(1, 1)) t(n);
+> result
+> NULL
+WITH FUNCTION lenient(x bigint) RETURNS bigint CALLED ON NULL INPUT RETURN coalesce(x, -7),
+    FUNCTION strict(x bigint) RETURNS bigint RETURNS NULL ON NULL INPUT RETURN coalesce(x, -7)
+SELECT lenient(nullif(n, 1)) AS one, strict(nullif(n, 1)) AS other FROM UNNEST(sequence(1, 1)) t(n);
+> one | other
+> -7 | NULL

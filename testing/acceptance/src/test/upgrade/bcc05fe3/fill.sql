@@ -110,3 +110,6 @@ CREATE VIEW lab.ours AS SELECT id FROM lab.notes WHERE contains(current_groups()
 GRANT SELECT ON lab.ours TO analysts;
 CREATE VIEW lab.total AS SELECT count(*) AS n FROM lab.notes;
 ALTER VIEW lab.total SET AUTHORIZATION analysts;
+
+-- A view that takes a stored row's field by its place.
+CREATE VIEW first_heats AS SELECT id, readings[1][1] AS heat FROM logged;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.collect.ObjectArrays;
 import dev.weft.harness.Await;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +68,27 @@ final class RightsTest {
             denied(admin, "TABLE served.main.invoked");
             assertThat(reader.column("TABLE served.main.honest")).containsExactly("open");
             admin.run("DROP CATALOG served");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "another-engines-view-follows-its-sources", failsWith = "the filter stays shut")
+    void anotherEnginesViewTakesNoOuterColumnForALostOne() throws IOException {
+        try (var service = new ViewService()) {
+            service.add("keys", "SELECT CAST('other' AS varchar) x", "");
+            service.add(
+                    "filtered",
+                    "SELECT x FROM (VALUES CAST('hidden' AS varchar)) t(x) WHERE EXISTS (SELECT 1 FROM followed.main.keys WHERE x = t.x)",
+                    "");
+            admin.run(service.attachment("followed"));
+            try {
+                assertThat(admin.column("TABLE followed.main.filtered")).isEmpty();
+                service.renameColumn("keys", "y");
+                assertThatThrownBy(() -> admin.run("TABLE followed.main.filtered"), "the filter stays shut")
+                        .hasMessageContaining("stale");
+            } finally {
+                admin.run("DROP CATALOG followed");
+            }
         }
     }
 

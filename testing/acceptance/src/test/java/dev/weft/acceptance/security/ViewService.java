@@ -44,6 +44,12 @@ final class ViewService implements AutoCloseable {
         add(name, "trino", query, properties);
     }
 
+    /** @param view one whose query ends in its column's name */
+    void renameColumn(String view, String name) {
+        answers.computeIfPresent(
+                "/v1/namespaces/main/views/" + view, (_, answer) -> answer.replaceAll("(?<=[ \"])x(?=\")", name));
+    }
+
     /** Lists a view that Spark has made, and a table and a view that are closed to whoever asks. */
     void listOthersObjects() {
         add("of_spark", "spark", "select 'x' x", "");

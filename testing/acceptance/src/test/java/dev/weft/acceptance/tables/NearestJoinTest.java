@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -134,6 +135,40 @@ final class NearestJoinTest {
             assertThat(sql.longValue(join.formatted("(SELECT * FROM few WHERE n % 2000 = 0)", "true")))
                     .isEqualTo(-20);
         }
+    }
+
+    @Test
+    void pairsTheFewRowsThatAComputedConditionLeavesWithABusyKey() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("nearest_busy_key")) {
+            String join = withABusyKey(sql);
+
+            for (String few : List.of(
+                    "WHERE n % 2000 = 1",
+                    "WHERE n < 16 AND reverse(word) <> ''", "WHERE reverse(word) <> '' LIMIT 15")) {
+                assertThat(sql.longValue(join.formatted(few))).as(few).isEqualTo(15);
+            }
+            assertThat((String) sql.value("EXPLAIN " + join.formatted("WHERE n % 2 = 1")))
+                    .as("many rows are still searched for")
+                    .contains("Window");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "nearest-of-uncounted-rows-fails-for-a-busy-key", failsWith = "memory limit")
+    void pairsFewRowsThatNoEstimateFindsWithABusyKey() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("nearest_uncounted")) {
+            assertThat(sql.longValue(withABusyKey(sql).formatted("WHERE reverse(word) = '1'")))
+                    .isEqualTo(1);
+        }
+    }
+
+    /** Returns a join with a place for the end of its left side. */
+    private static String withABusyKey(Sql sql) {
+        sql.execute(
+                "CREATE TABLE history AS SELECT IF(n % 20 = 0, n / 20 % 5000, 0) k, n FROM TABLE(sequence(1, 2000000)) t(n)");
+        sql.execute("CREATE TABLE asked AS SELECT 0 k, n, CAST(n AS varchar) word FROM TABLE(sequence(1, 30000)) t(n)");
+        sql.execute("SET SESSION query_max_memory_per_node = '32MB'");
+        return "SELECT count(r.n) FROM (SELECT * FROM asked %s) l, NEAREST (FROM history r WHERE r.k = l.k MATCH r.n <= l.n)";
     }
 
     /** The second source has a condition that is always true, and with which all pairs are ranked. */

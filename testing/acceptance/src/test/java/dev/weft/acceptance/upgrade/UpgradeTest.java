@@ -122,6 +122,13 @@ final class UpgradeTest {
             sql.execute("CREATE OR REPLACE TABLE kinds AS SELECT 0 AS added, %s FROM kinds".formatted(reversed));
             assertThat(sql.rows(all)).hasToString(before);
         }
+        if (isSince("bcc05fe3", release)) {
+            String hottest = "SELECT max(heat) FROM first_heats";
+            Object before = sql.value(hottest);
+            sql.execute(
+                    "CREATE OR REPLACE TABLE logged AS SELECT id, transform(readings, r -> ROW(0e0 AS added, r.open AS open, r.heat AS heat)) AS readings FROM logged");
+            assertThat(sql.value(hottest)).isEqualTo(before).isNotEqualTo(0.0);
+        }
         sql.execute("ALTER TABLE shop.orders RENAME COLUMN price TO cost");
         assertThatThrownBy(() -> sql.run("SELECT * FROM shop.takings"))
                 .hasMessageContaining("Column 'weft.shop.orders.price' cannot be resolved");

@@ -7,14 +7,18 @@ import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_MICROSECOND;
 import static io.trino.spi.type.Timestamps.PICOSECONDS_PER_NANOSECOND;
 import static io.trino.type.DateTimes.scaleEpochMicrosToMillis;
 
+import com.google.common.hash.Hasher;
 import dev.weft.sql.preempt.Checkpoint;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
+import dev.weft.sql.trino.reflect.PrivateMethod;
 import io.airlift.slice.Slice;
+import io.trino.metadata.ResolvedFunction;
 import io.trino.operator.scalar.BlockSet;
 import io.trino.operator.scalar.DateTimeFunctions;
 import io.trino.operator.scalar.timestamptz.DateDiff;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.VariantBlock;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.LongTimestampWithTimeZone;
@@ -272,5 +276,29 @@ public final class FunctionMends {
     @Mend("spi/type/MapType.getFlatVariableWidthSize")
     public static int sizeOfMap(MethodHandle original, Object type, Block block, int position) throws Throwable {
         return sizeOfRow(original, type, block, position);
+    }
+
+    /** Compiled routines are kept by this hash, for all users. A routine's own way with NULL lies in the code of those that call it. */
+    @Fault(
+            is = "A routine gets the code of an earlier one that calls the same body with another `ON NULL INPUT`",
+            cure = "What a callee does with NULL is part of the hash",
+            test = "lookalikes")
+    @Mend("sql/routine/SqlRoutineHash$HashRoutineIrVisitor.hashResolvedFunction")
+    public static void hashCallee(MethodHandle original, Object visitor, ResolvedFunction callee) throws Throwable {
+        original.invoke(visitor, callee);
+        Hasher hash = (Hasher) PrivateMethod.call(visitor, "hasher");
+        hash.putBoolean(callee.deterministic());
+        callee.functionNullability().getArgumentNullable().forEach(hash::putBoolean);
+    }
+
+    @Fault(
+            is = "A `VARIANT` from an array is given the room of another in a hash table, and fails or is overwritten",
+            cure = "It is measured by itself",
+            test = "equalities")
+    @Mend("spi/type/VariantType.getFlatVariableWidthSize")
+    public static int sizeOfVariant(MethodHandle original, Object type, Block values, int position) throws Throwable {
+        return ((VariantBlock) values.getUnderlyingValueBlock()).getRawOffset() == 0
+                ? (int) original.invoke(type, values, position)
+                : (int) original.invoke(type, (Block) values.getSingleValueBlock(position), 0);
     }
 }

@@ -9,6 +9,7 @@ import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.type.DateTimeEncoding;
 import io.trino.spi.type.Int128;
+import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.variant.Header;
 import io.trino.spi.variant.Variant;
 import java.lang.invoke.MethodHandle;
@@ -61,6 +62,41 @@ public final class OverflowMends {
         long packed = (long) original.invokeExact(text);
         checkYear(text, DateTimeEncoding.unpackMillisUtc(packed) / 1e3);
         return packed;
+    }
+
+    @Fault(
+            is = "A timestamp in the last second of its type is read or rounded as one of the first",
+            cure = "It fails",
+            test = "far-times")
+    @Mend(value = "type/DateTimes.parseShortTimestamp", since = 6)
+    public static long readLiteral(MethodHandle original, String text) throws Throwable {
+        long micros = (long) original.invokeExact(text);
+        checkYear(text, micros / 1e6);
+        return micros;
+    }
+
+    @Fault.SameAs("OverflowMends.readLiteral")
+    @Mend(value = "type/DateTimes.longTimestamp", since = 6)
+    public static LongTimestamp addFraction(MethodHandle original, long seconds, long picos) throws Throwable {
+        var time = (LongTimestamp) original.invokeExact(seconds, picos);
+        check(seconds <= 0 || time.getEpochMicros() >= 0, "timestamp");
+        return time;
+    }
+
+    @Fault.SameAs("OverflowMends.readLiteral")
+    @Mend(value = "operator/scalar/timestamp/TimestampToTimestampCast.longToShort", since = 6)
+    public static long roundToMicros(MethodHandle original, long digits, LongTimestamp time) throws Throwable {
+        long micros = (long) original.invokeExact(digits, time);
+        check(time.getEpochMicros() < 0 || micros >= 0, "timestamp");
+        return micros;
+    }
+
+    @Fault.SameAs("OverflowMends.readLiteral")
+    @Mend(value = "operator/scalar/timestamp/TimestampToTimestampCast.longToLong", since = 6)
+    public static LongTimestamp roundPicos(MethodHandle original, long digits, LongTimestamp time) throws Throwable {
+        var rounded = (LongTimestamp) original.invokeExact(digits, time);
+        check(time.getEpochMicros() < 0 || rounded.getEpochMicros() >= 0, "timestamp");
+        return rounded;
     }
 
     /** A time that has wrapped round lies 584,000 years or more from the one that was written. */

@@ -10,7 +10,9 @@ import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import io.airlift.slice.Slice;
 import io.trino.operator.scalar.DateTimeFunctions;
+import io.trino.operator.scalar.timestamp.TimestampToTimestampCast;
 import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.LongTimestampWithTimeZone;
 import io.trino.spi.type.TimeZoneKey;
 import io.trino.spi.type.Timestamps;
@@ -154,5 +156,19 @@ public final class ZoneMends {
     public static long roundOnce(MethodHandle original, long digits, ConnectorSession session, long micros)
             throws Throwable {
         return (long) original.invokeExact(digits, session, Timestamps.round(micros, (int) (6 - digits)));
+    }
+
+    @Fault(
+            is =
+                    "A timestamp that gains a zone gets an internal error if it is rounded to seven digits or more, and up to a whole millisecond",
+            cure = "The timestamp is rounded first",
+            test = "casts")
+    @Mend("operator/scalar/timestamp/TimestampToTimestampWithTimeZoneCast.longToLong")
+    public static Object roundFirst(
+            MethodHandle original, long from, long digits, ConnectorSession session, LongTimestamp time)
+            throws Throwable {
+        boolean roundsPicos = digits > 6 && digits < from;
+        return original.invoke(
+                from, digits, session, roundsPicos ? TimestampToTimestampCast.longToLong(digits, time) : time);
     }
 }

@@ -69,7 +69,7 @@ public final class Optimizers implements PlanOptimizersFactory {
         optimizers.add(indexOf("RemoveEmptyWrites", optimizers), dealRows::countNodes);
         optimizers.add(indexOf("PushTableWriteThroughUnion", optimizers) + 1, dealRows);
         optimizers.add(indexOf("ReorderJoins", optimizers), new WhenRepeatable(new SeparateTwins(twins)));
-        optimizers.add(indexOf("ReorderJoins", optimizers), new SearchNearest(metadata, statistics));
+        optimizers.add(indexOf("ReorderJoins", optimizers), new SearchNearest(metadata, planner, statistics));
         optimizers.add(indexOf("SimplifyAfterPredicatePushdown", optimizers) + 1, new SpareRowFunctions());
         optimizers.add(indexOf("OptimizeDistinctAggregations", optimizers), stageSources);
         optimizers.addAll(

@@ -15,6 +15,7 @@ import io.trino.cost.StatsCalculator;
 import io.trino.cost.StatsProvider;
 import io.trino.metadata.Metadata;
 import io.trino.spi.connector.SortOrder;
+import io.trino.sql.PlannerContext;
 import io.trino.sql.ir.Booleans;
 import io.trino.sql.ir.Coalesce;
 import io.trino.sql.ir.ComparisonOperator;
@@ -49,7 +50,7 @@ import java.util.Set;
  * give each the moment of the next better one. A candidate is then the nearest just if it is within the row's limits and the better
  * one is not. The join finds it by a {@link RangeSearch}, so the left rows are neither sorted nor held.
  */
-record SearchNearest(Metadata metadata, StatsCalculator statistics) implements PlanOptimizer {
+record SearchNearest(Metadata metadata, PlannerContext planner, StatsCalculator statistics) implements PlanOptimizer {
     /** Sorting a candidate costs about as much as ranking so many pairs. */
     private static final int PAIRS_FOR_A_SORT = 16;
 
@@ -68,7 +69,7 @@ record SearchNearest(Metadata metadata, StatsCalculator statistics) implements P
                         ? NearestShape.of(
                                         ranking,
                                         context.session().getTimeZoneKey().getZoneId())
-                                .filter(shape -> !prefersPairs(shape.join(), estimates, context.session()))
+                                .filter(shape -> !prefersPairs(shape.join(), estimates, context))
                                 .map(shape -> new PlanNodes(context.idAllocator())
                                         .with(
                                                 beneath(ranking.getSource(), search(shape, estimates, context)),
@@ -84,7 +85,7 @@ record SearchNearest(Metadata metadata, StatsCalculator statistics) implements P
      *
      * <p>It also streams the candidates, while the search holds those of a key twice, in the window and in the join.
      */
-    private static boolean prefersPairs(JoinNode join, StatsProvider estimates, Session session) {
+    private boolean prefersPairs(JoinNode join, StatsProvider estimates, Context context) {
         PlanNodeStatsEstimate right = estimates.getStats(join.getRight());
         OptionalDouble keys = join.getCriteria().isEmpty()
                 ? OptionalDouble.of(1)
@@ -96,14 +97,18 @@ record SearchNearest(Metadata metadata, StatsCalculator statistics) implements P
         double bytes = 2 * right.getOutputSizeInBytes(join.getRight().getOutputSymbols())
                 + BYTES_BESIDE_A_CANDIDATE * right.getOutputRowCount();
         double nodesFilled = bytes
-                / SystemSessionProperties.getQueryMaxMemoryPerNode(session).toBytes();
+                / SystemSessionProperties.getQueryMaxMemoryPerNode(context.session())
+                        .toBytes();
         // A condition on a computed value, such as id % 2 = 0, may be taken to leave one row of millions.
         boolean isGuess = PlanNodeSearcher.searchFrom(join.getLeft())
                 .where(node -> node instanceof FilterNode filter && !Leakproof.test(filter.getPredicate()))
                 .matches();
         double rows = isGuess ? Double.NaN : estimates.getStats(join.getLeft()).getOutputRowCount();
         if (Double.isNaN(rows)) {
-            return keys.isPresent() && nodesFilled > keys.getAsDouble();
+            return (keys.isPresent() && nodesFilled > keys.getAsDouble())
+                    || (nodesFilled > 1
+                            && new RowsAtMost(planner, estimates, context).of(join.getLeft())
+                                    <= ROWS_THAT_CAN_BE_PAIRED);
         }
         return rows <= PAIRS_FOR_A_SORT * Math.sqrt(keys.orElse(1))
                 || nodesFilled > 1 && rows <= ROWS_THAT_CAN_BE_PAIRED;
