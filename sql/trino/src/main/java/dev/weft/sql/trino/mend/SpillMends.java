@@ -1,6 +1,5 @@
 package dev.weft.sql.trino.mend;
 
-import com.google.common.collect.Streams;
 import dev.weft.sql.spi.Fault;
 import dev.weft.sql.spi.Mend;
 import dev.weft.sql.trino.reflect.PrivateField;
@@ -9,6 +8,7 @@ import io.trino.spi.connector.LocalProperty;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.optimizations.ActualProperties;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -19,7 +19,7 @@ public final class SpillMends {
     private static final PrivateField<List<LocalProperty<Symbol>>> ORDER =
             PrivateField.of(ActualProperties.Builder.class, "localProperties");
 
-    private record FromRun<T>(T row, long run) {}
+    private record FromRun<T>(T row, int run) {}
 
     private SpillMends() {}
 
@@ -32,12 +32,14 @@ public final class SpillMends {
     @SuppressWarnings("unchecked") // The merge returns the elements that it is given.
     public static <T> WorkProcessor<T> mergeStably(
             MethodHandle original, Iterable<WorkProcessor<T>> runs, Comparator<T> order) throws Throwable {
-        List<WorkProcessor<FromRun<T>>> numbered = Streams.mapWithIndex(
-                        Streams.stream(runs), (rows, run) -> rows.map(row -> new FromRun<>(row, run)))
-                .toList();
+        List<WorkProcessor<FromRun<T>>> numbered = new ArrayList<>();
+        for (WorkProcessor<T> rows : runs) {
+            int run = numbered.size();
+            numbered.add(rows.map(row -> new FromRun<>(row, run)));
+        }
         Comparator<FromRun<T>> stable = (one, other) -> {
             int byKeys = order.compare(one.row(), other.row());
-            return byKeys != 0 ? byKeys : Long.compare(one.run(), other.run());
+            return byKeys != 0 ? byKeys : Integer.compare(one.run(), other.run());
         };
         return ((WorkProcessor<FromRun<T>>) original.invoke(numbered, stable)).map(FromRun::row);
     }
@@ -72,7 +74,8 @@ public final class SpillMends {
             test = "`SpillMendsTest`")
     @Mend("operator/BigintGroupByHash$AddDictionaryPageWork.process")
     public static boolean addWholePage(MethodHandle original, Object work) throws Throwable {
-        return (boolean) original.invoke(work) || (boolean) original.invoke(work);
+        boolean done = (boolean) original.invoke(work);
+        return done || (boolean) original.invoke(work);
     }
 
     @Fault.SameAs("SpillMends.addWholePage")

@@ -39,7 +39,7 @@ final class SpillMendsTest {
                     .mapToObj(run -> WorkProcessor.of(3 * run, 3 * run + 1, 3 * run + 2))
                     .toList();
             List<Integer> merged = new ArrayList<>();
-            WorkProcessor.mergeSorted(runs, Comparator.comparing(row -> row / 10))
+            WorkProcessor.mergeSorted(runs, Comparator.comparingInt(row -> row / 10))
                     .iterator()
                     .forEachRemaining(merged::add);
             return merged;
