@@ -18,6 +18,8 @@ After each, `Manual` looks for a set of nodes that are up, have sound disks and 
 | A running majority without a leader vouches for nobody | 5 of 2,000 |
 | A core names no witness | 6 of 2,000 |
 
+Those figures are from before five gateways lost their core.
+
 **Our first faults did not find the dead panel** in 1,500 schedules. It needs a death of most workers and a start of some with nothing between, which is now one fault. `Manual` was wrong three times. It overlooked a new panel that only the leader had logged yet (2 of 20,000). It let five gateways go on without both of two witnesses, which the manual does not (17 of 1,500).
 And it took "restart gateways one at a time" only for the gateways of its set. In 1 of 20,000 two restarted together beside a cut, and one waited for entries that it had seen at the other. That stop was real, and outside the promise.
 
@@ -105,11 +107,21 @@ In each case two runs are the same to the nodes that are up. In one they lack a 
 
 ## The runs
 
-None lost, forked or misread anything, or stopped without the referee's excuse. No rule on losses was changed, and every earlier control still fails. Three searches begin at a later seed, since new messages give a seed another course. For that reason 34676 no longer comes to a stop, and 8705 has taken its place among the recoveries.
+These 75,000 schedules ran on the rules as they stand. None lost, forked or misread anything, or stopped without the referee's excuse. No rule on losses was changed, and every earlier control still fails. Three searches begin at a later seed, since new messages give a seed another course. For that reason 34676 no longer comes to a stop, and 8705 has taken its place among the recoveries.
 
 | Kind of schedule | Plain | With `Outages` |
 |---|--:|--:|
 | A minority of the gateways forgets | 15,000 | 20,000 |
 | Three gateways that often stop in order | 6,000 | 6,000 |
+| Two of five forget, beside two workers | 2,500 | 2,500 |
+| One of five forgets, beside a sixth vote | 2,500 | 2,500 |
+| Most are on old disks, beside two workers | 2,500 | 2,500 |
+| Witnesses are put back too | 2,500 | 2,500 |
+| Most forget, under a binding panel | | 2,000 |
+| Most forget, as seats are replaced in turn | | 2,000 |
+| Most forget, with one witness of an even panel | | 2,000 |
+| Racks, slow disks and recoveries | 2,000 | |
+
+The outside reproductions A301 to A304, O306, Q9 and H4 hold. After the leader's cut, a well gateway read and committed again in 6 and 7 s.
 
 The model's probes take no time, and it has no heartbeats, no change of voters and no clones. `AbsentGatewayTest`, `LostWitnessesTest` and `ClonedGatewayTest` run the wiring on Ratis.
