@@ -38,7 +38,10 @@ final class AdmissionTest {
     private final Admission admission = new Admission(
             Reflection.newProxy(ClusterNode.class, (_, method, _) -> switch (method.getName()) {
                 case "self" -> self;
-                case "catalog" -> Reflection.newProxy(Catalog.class, (_, _, _) -> inLongOutage);
+                case "catalog" ->
+                    Reflection.newProxy(
+                            Catalog.class,
+                            (_, call, _) -> call.getName().equals("whyUnavailable") ? Optional.empty() : inLongOutage);
                 default -> membership;
             }),
             () -> null,
