@@ -26,9 +26,16 @@ public record EncodingOptions(
         double maskRate) {
     private static final int RARE_KEY_ROWS_DEFAULT = 8;
 
-    /** See {@link Feature.Embedded}. By default, a model that hides nothing else does not hide rare keys either. */
-    public int rareRows() {
-        return inputs.rareKeyRows().orElse(maskRate > 0 ? RARE_KEY_ROWS_DEFAULT : 0);
+    /** A source's keys are counted no further. */
+    private static final int RARE_KEY_ROWS_DEFAULT_MAX = 255;
+
+    /**
+     * See {@link Feature.Embedded}. By default, a model that hides nothing else does not hide rare keys either.
+     *
+     * @param worthOfARow see {@link RareClasses#worthOfARow}
+     */
+    public int rareRows(double worthOfARow) {
+        return inputs.rareKeyRows().orElse(maskRate > 0 ? (int) Math.min(RARE_KEY_ROWS_DEFAULT_MAX, RARE_KEY_ROWS_DEFAULT / worthOfARow) : 0);
     }
 
     /** These options, under which just the given columns are embedded, as a fit has embedded them. */

@@ -7,7 +7,10 @@ import dev.weft.language.network.StandardNetwork.Optimizer;
 import dev.weft.training.encoding.Encoding;
 import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.encoding.PredictionTarget.ClassSize;
+import dev.weft.training.encoding.RareClasses;
 import dev.weft.training.source.ClassChances;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Locale;
@@ -19,7 +22,7 @@ import java.util.SortedMap;
  * The option {@code class_chances}.
  *
  * @param shares as they were when the model was created. A statement does not give them
- * @param calibrated whether the model was created with equal chances and a rare class, or a refit has found a rare one
+ * @param calibrated whether the model was created with a rare class, or a refit has found a rare one
  */
 public record ClassDrawing(
         ClassChances chances,
@@ -44,6 +47,11 @@ public record ClassDrawing(
 
     /** A class is worth a second forward pass if it has fewer rows in a batch, and is so many times smaller than the average class. */
     private static final int CALIBRATED_BELOW = 4;
+
+    /** About the gradient of so many rare rows. It fades as the class grows beyond that worth. See journal/rare-rows.md. */
+    private static final double EPSILON_IN_ROWS = 2.56;
+
+    private static final double WORTH_FOR_FULL_EPSILON = 0.07;
 
     private static final int DECAY_MIN = 4;
 
@@ -89,9 +97,10 @@ public record ClassDrawing(
 
     /** Whether a new model that names no chances is drawn by class. */
     static boolean suits(Encoding encoding) {
-        return encoding.rows() >= ROWS_MIN
-                && encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
-                && !ClassChances.AUTO.of(classes, classes.fittedWeights()).isEmpty();
+        return encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
+                && (!RareClasses.boosts(classes).isEmpty()
+                        || (encoding.rows() >= ROWS_MIN
+                && !ClassChances.AUTO.of(classes, classes.fittedWeights()).isEmpty()));
     }
 
     /**
@@ -136,7 +145,23 @@ public record ClassDrawing(
         return Math.min(usual, Math.round(later * Math.max(DECAY_MIN, Math.max(thinned, byShare))));
     }
 
-    /** Whether some class is so rare that the average would predict it too low, unless the recipe was chosen for it. */
+    /** The epsilon under which a key's vector moves by the rare rows that it has, or none. Newcomers are told apart only by the usual one. */
+    static Map<String, Object> epsilonFor(ModelOptions options, Encoding encoding, PredictionTarget.Classes classes, Map<String, Object> given) {
+        double worth = RareClasses.worthOfARow(classes);
+        boolean newcomers = encoding.embedded().stream().anyMatch(keys -> keys.maskRate() == keys.nullRate());
+        if (worth == 1
+                || options.inputs().sparseInputs() == 0
+                || (newcomers && encoding.texts().isEmpty())
+                || given.containsKey(OptimizerOptions.EMBEDDING_EPSILON)
+                || !OptimizerOptions.leaveTheChoice(given)) {
+            return Map.of();
+        }
+        double rarity = Math.min(1, WORTH_FOR_FULL_EPSILON / worth);
+        double epsilon = rarity * rarity * EPSILON_IN_ROWS / options.batchSize();
+        return Map.of(OptimizerOptions.EMBEDDING_EPSILON, new BigDecimal(epsilon, new MathContext(2)).doubleValue());
+    }
+
+    /** Whether some class is so rare that the average would predict it too low. */
     static boolean needsCalibration(ModelOptions options, Encoding encoding, PredictionTarget.Classes classes) {
         DoubleSummaryStatistics rows = rowsInABatch(options, classes);
         return encoding.rows() >= ROWS_MIN

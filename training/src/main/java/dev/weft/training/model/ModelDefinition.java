@@ -73,7 +73,7 @@ public record ModelDefinition(
     }
 
     /**
-     * A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise. If it is not, it may be calibrated.
+     * A new model's definition, which is drawn by class if its source suits that and nobody has said otherwise.
      *
      * @param given the options that its statement names
      */
@@ -84,11 +84,21 @@ public record ModelDefinition(
         }
         boolean suited = options.drawing().isEmpty() && ClassDrawing.suits(encoding);
         ModelDefinition drawn = suited ? reshaped(Map.of(ClassDrawing.NAME, "auto")) : this;
-        if (!drawn.options.drawsByClass() && ClassDrawing.needsCalibration(options, encoding, classes)) {
+        return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
+                .reshaped(ClassDrawing.epsilonFor(options, encoding, classes, given))
+                .startingAfresh(encoding);
+    }
+
+    /** This definition with the first biases and the calibration of a new model with its options. No statement names those. */
+    public ModelDefinition startingAfresh(Encoding encoding) {
+        if (options.network().isEmpty()
+                || !(encoding.target().orElse(null) instanceof PredictionTarget.Classes classes)) {
+            return this;
+        }
+        if (ClassDrawing.needsCalibration(options, encoding, classes)) {
             return calibratedTo(classes);
         }
-        return drawn.reshaped(ClassDrawing.recipeFor(drawn.options, classes, given))
-                .startingAtSharesOf(encoding);
+        return options.drawing().isEmpty() ? this : startingAtSharesOf(classes, false);
     }
 
     /** This definition after a refit, which is calibrated if a rare class has come. Its recipe was chosen without that class. */

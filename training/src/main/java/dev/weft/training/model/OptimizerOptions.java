@@ -18,8 +18,9 @@ import java.util.Map;
  * average that were chosen together, in journal/recipe.md. The others have PyTorch's defaults, and nothing more.
  */
 final class OptimizerOptions {
+    static final String EMBEDDING_EPSILON = "embedding_epsilon";
     static final List<String> ALTERABLE =
-            List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to");
+            List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to", EMBEDDING_EPSILON);
     static final List<String> NAMES = OptionValues.concat(
             List.of("optimizer", "provisional_update", "base_width", "average_iterations", "muon_tile"), ALTERABLE);
 
@@ -110,7 +111,11 @@ final class OptimizerOptions {
                 values.flag("provisional_update").orElse(false),
                 baseWidth,
                 whole(values, "average_iterations", recipe ? RECIPE_AVERAGE : 0),
-                tile(values, optimizer, batchSize));
+                tile(values, optimizer, batchSize),
+                // With Adam's own, the vector of a key without a rare row moves as fast as any, and rare rows are
+                // learned by heart. A new model with a rare class gets a larger one. It is off for the others, whose
+                // keys it would slow. See journal/rare-rows.md.
+                values.number(EMBEDDING_EPSILON, epsilon -> epsilon >= 0, "a number of at least 0").orElse(0.0));
     }
 
     private static int tile(OptionValues values, Optimizer optimizer, int batchSize) {
@@ -155,6 +160,9 @@ final class OptimizerOptions {
         values.put("weight_decay", options.weightDecay());
         if (options.clipNorm() > 0) {
             values.put("clip_norm", options.clipNorm());
+        }
+        if (options.keyedEpsilon() > 0) {
+            values.put(EMBEDDING_EPSILON, options.keyedEpsilon());
         }
         if (options.provisional()) {
             values.put("provisional_update", true);

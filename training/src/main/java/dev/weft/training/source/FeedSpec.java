@@ -1,6 +1,9 @@
 package dev.weft.training.source;
 
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RareClasses;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -32,6 +35,15 @@ public record FeedSpec(
                 encoding.sampleWeight().isPresent(),
                 Thinning.NONE,
                 Optional.empty());
+    }
+
+    /** See {@link RareClasses#boosts}. They reach the program among the log chances, so only one that reads those has any. */
+    public List<Double> boosts() {
+        return inPortions
+                        && thinning.chances().automatic()
+                        && encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
+                ? RareClasses.boosts(classes)
+                : List.of();
     }
 
     /** See {@link Encoding#drawnByContent}. */

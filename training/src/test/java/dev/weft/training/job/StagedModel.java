@@ -69,10 +69,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A model on the real stores of four nodes. Nothing computes: a test commits its versions, and says what loss each has. */
-final class StagedModel implements Validator, AutoCloseable {
+public final class StagedModel implements Validator, AutoCloseable {
     private static final SourceQuery QUERY = new SourceQuery("SELECT 1", "weft", "main", "test");
 
-    private static final Encoding ENCODING = new Encoding(
+    public static final Encoding ENCODING = new Encoding(
             List.of(),
             Optional.empty(),
             Optional.empty(),
@@ -169,7 +169,7 @@ final class StagedModel implements Validator, AutoCloseable {
         beginSearch(extent, losses.length);
         noteHeldOutRows();
         while (jobsOfSearch().size() < losses.length) {
-            update(snapshot -> Searches.next(snapshot, job(), Instant.now(), UnaryOperator.identity())
+            update(snapshot -> Searches.next(snapshot, job(), () -> ENCODING, Instant.now(), UnaryOperator.identity())
                     .orElseThrow());
         }
         return jobsOfSearch().stream()

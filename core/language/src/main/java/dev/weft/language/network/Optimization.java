@@ -10,6 +10,7 @@ import dev.weft.language.network.StandardNetwork.Optimizer;
  * @param baseWidth the width at which a layer gets the whole learning rate, and beyond which it gets less, or 0 if all get it
  * @param averageIterations about how many iterations the average of the weights spans at most, or 0 for no average
  * @param tile the side of the squares that Muon orthogonalises, or 0 with another optimizer
+ * @param keyedEpsilon Adam's for the tables that have a row for each key, or 0 for the usual one
  */
 public record Optimization(
         Optimizer optimizer,
@@ -19,11 +20,17 @@ public record Optimization(
         boolean provisional,
         int baseWidth,
         int averageIterations,
-        int tile) {
+        int tile,
+        double keyedEpsilon) {
     public static final int TILE_DEFAULT = 64;
 
     /** Early in training, the average spans this part of the iterations so far. */
     private static final int AVERAGED_PART = 10;
+
+    /** With Adam's usual epsilon. */
+    public Optimization(Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule, boolean provisional, int baseWidth, int averageIterations, int tile) {
+        this(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, averageIterations, tile, 0);
+    }
 
     /** With one rate for all tables, and no average. */
     public Optimization(
@@ -45,16 +52,16 @@ public record Optimization(
     }
 
     public Optimization withProvisionalUpdate() {
-        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true, baseWidth, averageIterations, tile);
+        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true, baseWidth, averageIterations, tile, keyedEpsilon);
     }
 
     public Optimization withBaseWidth(int width) {
         return new Optimization(
-                optimizer, weightDecay, clipNorm, schedule, provisional, width, averageIterations, tile);
+                optimizer, weightDecay, clipNorm, schedule, provisional, width, averageIterations, tile, keyedEpsilon);
     }
 
     public Optimization averagedOver(int iterations) {
-        return new Optimization(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, iterations, tile);
+        return new Optimization(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, iterations, tile, keyedEpsilon);
     }
 
     public boolean averages() {

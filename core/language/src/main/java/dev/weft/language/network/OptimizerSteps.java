@@ -130,13 +130,14 @@ record OptimizerSteps(Optimization options, AddedDefinitions added, long innerLa
                         Minimization.moment(family, 2),
                         gradient,
                         "0.999 * p.m + 0.001 * g.m * g.m");
+                Object epsilon = tables.keyed() && options.keyedEpsilon() > 0 ? options.keyedEpsilon() : "1e-8";
                 String shrunk = decoupled ? "(1 - %s * %s) * p.m".formatted(rate, options.weightDecay()) : "p.m";
                 added.define(tables, """
                         $W[$I:1...]$P AS (
                             SELECT r, c, %s - %s / (1 - pow(0.9, $I))
-                                * (u.m / (sqrt(v.m) / sqrt(1 - pow(0.999, $I)) + 1e-8)) AS m
+                                * (u.m / (sqrt(v.m) / sqrt(1 - pow(0.999, $I)) + %s)) AS m
                             FROM %s$X p JOIN $W_moment1[$I]$X u USING (r, c)
-                                JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate, start);
+                                JOIN $W_moment2[$I]$X v USING (r, c))""", shrunk, rate, epsilon, start);
             }
         }
     }

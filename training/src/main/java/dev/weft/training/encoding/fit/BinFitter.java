@@ -43,19 +43,24 @@ final class BinFitter {
                 knotsMax == 0 ? BUCKETS_WITHOUT_KNOTS : Math.max(BUCKETS_MIN, BUCKETS_FOR_A_KNOT * knotsMax));
     }
 
-    /** Few numbers get few and low bins, with which a network would otherwise learn their noise. */
-    static Optional<Bins> fit(NumberHistogram histogram, Scaling scaling, int knotsMax) {
+    /**
+     * Few numbers get few and low bins, with which a network would otherwise learn their noise.
+     *
+     * @param worthOfARow see {@link dev.weft.training.encoding.RareClasses#worthOfARow}
+     */
+    static Optional<Bins> fit(NumberHistogram histogram, Scaling scaling, int knotsMax, double worthOfARow) {
         SortedMap<Double, Long> counts = new TreeMap<>();
         for (NumberHistogram.Bucket bucket : histogram.buckets()) {
             counts.merge(Math.clamp(bucket.least(), scaling.low(), scaling.high()) + 0.0, bucket.count(), Long::sum);
         }
         long numbers = sumUpTo(counts.values(), Long.MAX_VALUE);
-        boolean fewValues = counts.size() <= Math.sqrt((double) numbers);
-        long wanted = fewValues ? counts.size() : Math.max(QUANTILES_MIN, numbers / NUMBERS_FOR_A_QUANTILE);
+        long worth = Math.round(worthOfARow * numbers);
+        boolean fewValues = counts.size() <= Math.sqrt((double) worth);
+        long wanted = fewValues ? counts.size() : Math.max(QUANTILES_MIN, worth / NUMBERS_FOR_A_QUANTILE);
         List<Double> knots = numbers < NUMBERS_MIN
                 ? List.of()
                 : knots(counts, step(counts.values(), numbers, Math.min(knotsMax, wanted)));
-        double height = Math.clamp(Math.sqrt(numbers / NUMBERS_FOR_UNIT_HEIGHT), HEIGHT_MIN, HEIGHT_MAX);
+        double height = Math.clamp(Math.sqrt(worth / NUMBERS_FOR_UNIT_HEIGHT), HEIGHT_MIN, HEIGHT_MAX);
         return knots.size() < KNOTS_MIN ? Optional.empty() : Optional.of(new Bins(knots, (float) height));
     }
 

@@ -13,6 +13,12 @@ final class DistinctCount {
     /** Twice the standard error. Fewer repeats than this share cannot be told from none. */
     private static final double ERROR_MAX = 0.065;
 
+    /** From fewer first-time keys, a network cannot learn how they differ. */
+    private static final int NEWCOMERS_MIN = 100;
+
+    /** In a long tail, two or three times as many keys occur once as twice. */
+    private static final int ONCE_FOR_TWICE_IN_A_TAIL = 5;
+
     /** HyperLogLog's registers. There are none until the first key. */
     @JsonProperty
     private byte[] registers = {};
@@ -20,17 +26,22 @@ final class DistinctCount {
     @JsonProperty
     private long total;
 
+    @JsonProperty
+    private KeySample sample = new KeySample();
+
     /** For how many of the source's rows each of those stands whose keys are added. It does not travel. */
     private long oneIn = 1;
 
     /** @param key a hash */
     void add(long key) {
         total++;
+        sample.add(key, 1);
         raise((int) key & (REGISTERS - 1), Long.numberOfLeadingZeros(key | (REGISTERS - 1)) + 1);
     }
 
     void add(DistinctCount other) {
         total += other.total;
+        sample.add(other.sample);
         oneIn = Math.max(oneIn, other.oneIn);
         for (int index = 0; index < other.registers.length; index++) {
             raise(index, other.registers[index]);
@@ -71,6 +82,30 @@ final class DistinctCount {
             }
         }
         return Math.round(fewest);
+    }
+
+    /** How often the source has a usual key, whatever a few very common ones do. */
+    double usualRepeats() {
+        double seen = sample.usualCount();
+        double fewest = 1;
+        double most = seen * oneIn;
+        while (most - fewest > 0.01 * most) {
+            double repeats = (fewest + most) / 2;
+            if (repeats / oneIn / (1 - StrictMath.pow(1 - 1.0 / oneIn, repeats)) < seen) {
+                fewest = repeats;
+            } else {
+                most = repeats;
+            }
+        }
+        return fewest;
+    }
+
+    /** Whether most rows have regular keys, and beside those are keys that occur only once, as new customers do. */
+    boolean hasNewcomers() {
+        // A key that a sample has once may have more rows in the source, and those that it has twice show how many such there are.
+        double ofTheTail = Math.max(ONCE_FOR_TWICE_IN_A_TAIL, 2 * (oneIn - 1)) * sample.shareWith(2);
+        double once = (sample.shareWith(1) - ofTheTail) * (double) amongThoseAdded();
+        return once * (double) oneIn >= NEWCOMERS_MIN && 2 * once < total;
     }
 
     private long amongThoseAdded() {

@@ -8,6 +8,7 @@ import dev.weft.training.encoding.EncodingOptions;
 import dev.weft.training.encoding.Feature;
 import dev.weft.training.encoding.InputOptions;
 import dev.weft.training.encoding.PredictionTarget;
+import dev.weft.training.encoding.RareClasses;
 import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SourceColumn;
 import java.math.BigDecimal;
@@ -82,15 +83,16 @@ public final class EncodingFitter {
                         Arrays.stream(roles.features()).filter(this::isWideText).boxed())
                 .distinct()
                 .toList();
+        Optional<PredictionTarget> target = roles.hasLabel() ? Optional.of(target(roles.label())) : Optional.empty();
+        double worthOfARow = target.map(RareClasses::worthOfARow).orElse(1.0);
         List<Feature> features = Arrays.stream(roles.features())
                 .mapToObj(position -> embedded.contains(position)
                         ? fitter(position)
                                 .embedded(
                                         embedded.indexOf(position),
-                                        roles.texts().contains(position))
-                        : feature(position))
+                                        roles.texts().contains(position), worthOfARow)
+                        : feature(position, worthOfARow))
                 .toList();
-        Optional<PredictionTarget> target = roles.hasLabel() ? Optional.of(target(roles.label())) : Optional.empty();
         Optional<Encoding.Id> id = roles.hasId()
                 ? Optional.of(new Encoding.Id(
                         column(roles.id()).name(), column(roles.id()).type()))
@@ -114,15 +116,15 @@ public final class EncodingFitter {
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
                 true,
-                IntStream.range(0, roles.crossed().size()).mapToObj(this::cross).toList(),
+                IntStream.range(0, roles.crossed().size()).mapToObj(index -> cross(index, worthOfARow)).toList(),
                 SampleWeights.exponentFor(profile.largestWeight()));
     }
 
-    private Cross cross(int index) {
+    private Cross cross(int index, double worthOfARow) {
         List<String> names = profile.roles().crossed().get(index).stream()
                 .map(position -> column(position).name())
                 .toList();
-        return new Cross(names, profile.combinationsOf(index), options.maskRate(), options.rareRows());
+        return new Cross(names, profile.combinationsOf(index), options.maskRate(), options.rareRows(worthOfARow));
     }
 
     private SourceColumn column(int position) {
@@ -151,11 +153,11 @@ public final class EncodingFitter {
         return trained.rows() == 0 || (needsLength && !occurs) ? profile : trained;
     }
 
-    private Feature feature(int position) {
+    private Feature feature(int position, double worthOfARow) {
         FeatureFitter fitter = fitter(position);
         InputOptions inputs = options.inputs();
         return switch (column(position).kind()) {
-            case NUMBER -> fitter.number(knotsMax);
+            case NUMBER -> fitter.number(knotsMax, worthOfARow);
             case DATE -> fitter.date(List.of(CalendarCycle.WEEK));
             case TIMESTAMP -> fitter.date(List.of(CalendarCycle.DAY, CalendarCycle.WEEK));
             case TIME -> fitter.time();

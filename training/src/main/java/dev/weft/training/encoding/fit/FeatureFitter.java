@@ -23,14 +23,14 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
     /** With {@code extrapolate_dates}, the time line is followed further than any other trend, by this many times its bounds' width. */
     private static final double TIME_LINE_REACH = 5;
 
-    Feature number(int knotsMax) {
+    Feature number(int knotsMax, double worthOfARow) {
         NumberSummary numbers = onlyNumbers();
         Scaling scaling = scaling(numbers);
         return new Feature.Numeric(
                 column.name(),
                 scaling,
                 isFlagged(numbers),
-                BinFitter.fit(summary.histogram(), scaling, knotsMax)
+                BinFitter.fit(summary.histogram(), scaling, knotsMax, worthOfARow)
                         .filter(_ -> !scalings().variesOnlyByRounding(TameNumbers.ofFeature(numbers))));
     }
 
@@ -193,10 +193,12 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
         return !Rarity.isLearnable(rows - summary.bags().orElseThrow().lengths().count(), rows);
     }
 
-    Feature embedded(int input, boolean words) {
+    Feature embedded(int input, boolean words, double worthOfARow) {
         boolean bag = KeyType.isBag(column);
         boolean lacksNull = bag ? lacksEmptyBags() : !Rarity.isLearnable(nulls(), rows);
         double nullRate = lacksNull ? options.maskRate() : 0;
+        // Newcomers teach what an unknown key means, and hidden regulars would pass for them.
+        boolean newcomers = !bag && summary.keys().hasNewcomers();
         return new Feature.Embedded(
                 column.name(),
                 input,
@@ -209,9 +211,9 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
                                 && options.standardize()
                                 && bags.weights().count() > 0)
                         .map(this::keyWeights),
-                options.maskRate() + nullRate,
+                (newcomers ? 0 : options.maskRate()) + nullRate,
                 nullRate,
-                options.rareRows());
+                options.rareRows(newcomers ? 1 : worthOfARow));
     }
 
     private Feature.KeyWeights keyWeights(BagSummary bags) {

@@ -23,6 +23,9 @@ final class Phrases {
     /** Texts that never repeat need so many words, on average, and as many more for each tenfold repetition. */
     private static final double WORDS_MIN = 1.5;
 
+    /** A text with more rows is learned as a key, which keeps the order of its words. */
+    private static final int REPEATS_MAX = 10;
+
     /** In ascending order. */
     @JsonProperty
     private long[] hashes = {};
@@ -52,8 +55,9 @@ final class Phrases {
 
     /** A text that often repeats is learned well as one key, and one that does not can be learned only by its words. */
     boolean areFreeText(DistinctCount keys) {
-        double repeats = Math.max(1, (double) keys.totalInSource() / Math.max(1, keys.estimate()));
+        double repeats = keys.usualRepeats();
         return hashes.length == SAMPLED
+                && repeats <= REPEATS_MAX
                 && (keys.estimate() > InputOptions.CATEGORIES_DEFAULT || repeats < 2)
                 && Arrays.stream(words).average().orElseThrow() >= WORDS_MIN * (1 + StrictMath.log10(repeats));
     }

@@ -146,7 +146,7 @@ public final class DrawById {
         if (!examples.windows().isEmpty()) {
             List<IdRange> ofStrata =
                     examples.windows().stream().map(Window::ids).toList();
-            double[] classWeights = DrawCounts.classWeightsOf(encoding);
+            double[] classWeights = examples.portions().asFed(DrawCounts.classWeightsOf(encoding));
             bands.addAll(byClass(
                     Side.TRAINED,
                     label -> ofStrata.get(examples.strata().of(label)),

@@ -10,17 +10,15 @@ final class DrawRules {
     final SourceScan.Examples examples;
     private final Optional<Holdout> holdout;
     private final boolean exactHashes;
-    private final float[] classWeights;
+    private final double[] classWeights;
+    private final double[] fedWeights;
 
     DrawRules(SourceScan.Draw draw) {
         examples = draw.examples();
         holdout = draw.encoding().holdout();
         exactHashes = draw.encoding().exactHashes();
-        double[] weights = DrawCounts.classWeightsOf(draw.encoding());
-        classWeights = new float[weights.length];
-        for (int label = 0; label < weights.length; label++) {
-            classWeights[label] = (float) weights[label];
-        }
+        classWeights = DrawCounts.classWeightsOf(draw.encoding());
+        fedWeights = examples.portions().asFed(classWeights);
     }
 
     boolean spools() {
@@ -37,11 +35,11 @@ final class DrawRules {
 
     /** The row's weight as {@link ExampleFormat#readWeight} will find it. */
     float weightOf(Lot lot) {
-        return classWeights[lot.label()] * lot.weight();
+        return (float) classWeights[lot.label()] * lot.weight();
     }
 
     int portionsOf(Lot lot) {
-        return examples.portions().of(weightOf(lot));
+        return examples.portions().of((float) fedWeights[lot.label()] * lot.weight());
     }
 
     /** @param copy counted from 0, among the rows with equal values */

@@ -1,5 +1,6 @@
 package dev.weft.training.input.spool;
 
+import com.google.common.primitives.Doubles;
 import dev.weft.language.Operator.BatchPart;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Span;
@@ -18,15 +19,24 @@ import java.util.Optional;
  * How spooled examples become the matrices of a batch.
  *
  * @param classWeights one for each class, or none if the model does not classify
+ * @param fedWeights those {@linkplain Portions#asFed as they are fed}
+ * @param logSharesFed see {@link SourceFigures#logSharesFed}
  * @param meanWeight of all examples that the job can train on
  */
 record BatchShape(
         int batchSize,
         ExampleFormat examples,
         List<Double> classWeights,
+        List<Double> fedWeights,
+        List<Double> logSharesFed,
         double meanWeight,
         Portions portions,
         Blend blend) {
+    BatchShape {
+        fedWeights = Objects.requireNonNullElse(fedWeights, classWeights);
+        logSharesFed = Objects.requireNonNullElse(logSharesFed, List.of());
+    }
+
     /** Fills one row of a matrix from the example at a position of the model's order. */
     interface RowFiller {
         void fill(int row, ByteCursor example, long position);
@@ -40,18 +50,20 @@ record BatchShape(
                 batchSize,
                 ExampleFormat.of(spec.encoding()),
                 weights,
+ Doubles.asList(figures.portions().asFed(Doubles.toArray(weights))),
+ figures.logSharesFed(),
                 figures.meanWeightOfAnExample(),
                 figures.portions(),
                 blend);
     }
 
     BatchShape ofSize(int rows) {
-        return new BatchShape(rows, examples, classWeights, meanWeight, portions, blend);
+        return new BatchShape(rows, examples, classWeights, fedWeights, logSharesFed, meanWeight, portions, blend);
     }
 
     /** Reads the label, and gives into how many examples the row is divided. */
     int readPortions(ByteCursor example) {
-        return portions.of(examples.readWeight(example, classWeights));
+        return portions.of(examples.readWeight(example, fedWeights));
     }
 
     private double meanWeightAt(long position) {
@@ -60,7 +72,7 @@ record BatchShape(
     }
 
     private float readWeight(ByteCursor example) {
-        float ofRow = examples.readWeight(example, classWeights);
+        float ofRow = examples.readWeight(example, fedWeights);
         return ofRow / portions.of(ofRow);
     }
 
@@ -98,26 +110,24 @@ record BatchShape(
     }
 
     private RowFiller chanceFiller(Span cols, Matrix into) {
-        into.clear();
-        float[] ofClasses = new float[cols.length()];
-        blend.thinned().ifPresent(thinned -> {
-            for (int col = 0; col < ofClasses.length; col++) {
-                ofClasses[col] = thinned.logChances()
-                        .get(blend.strata().of(cols.from() + col))
-                        .floatValue();
-            }
-        });
-        return (row, _, position) -> {
-            if (blend.thinnedAt(position).isPresent()) {
-                MemorySegment.copy(
-                        ofClasses,
-                        0,
-                        into.data(),
-                        ValueLayout.JAVA_FLOAT_UNALIGNED,
-                        into.byteOffset(row, 0),
-                        ofClasses.length);
-            }
-        };
+        float[] natural = new float[cols.length()];
+        float[] thinned = new float[cols.length()];
+        for (int col = 0; col < natural.length; col++) {
+            int label = cols.from() + col;
+            double fed = logSharesFed.isEmpty() ? 0 : logSharesFed.get(label);
+            double drawn = blend.thinned()
+                    .map(some -> some.logChances().get(blend.strata().of(label)))
+                    .orElse(0.0);
+            natural[col] = (float) fed;
+            thinned[col] = (float) (fed + drawn);
+        }
+        return (row, _, position) -> MemorySegment.copy(
+                blend.thinnedAt(position).isPresent() ? thinned : natural,
+                0,
+                into.data(),
+                ValueLayout.JAVA_FLOAT_UNALIGNED,
+                into.byteOffset(row, 0),
+                natural.length);
     }
 
     private RowFiller labelFiller(Span cols, Matrix into) {

@@ -46,7 +46,7 @@ record Blend(Strata strata, long[] rows, long[] examples, Mix mix, Optional<Thin
                         DoubleStream.of(1), byClass.values().stream().mapToDouble(Double::doubleValue))
                 .toArray();
         long[] examples = strata.sums(figures.examples());
-        double[] weights = strata.sums(figures.weights());
+        double[] weights = strata.sums(figures.fedWeights());
         double keptWeight = IntStream.range(0, chances.length)
                 .mapToDouble(at -> chances[at] * weights[at])
                 .sum();

@@ -22,7 +22,7 @@ record DrawPlanner(FeedSpec spec, SourceScan.Payload payload, SourceFigures figu
     private static final int SEGMENTS_MAX = 4096;
 
     DrawPlanner(FeedSpec spec, SourceScan.Payload payload, SourceFigures figures) {
-        this(spec, payload, figures, Blend.of(spec, figures.weights(), figures));
+        this(spec, payload, figures, Blend.of(spec, figures.fedWeights(), figures));
     }
 
     private List<Shuffle> shuffles() {

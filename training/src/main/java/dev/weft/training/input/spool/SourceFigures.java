@@ -7,6 +7,7 @@ import dev.weft.training.input.order.Portions;
 import dev.weft.training.input.scan.DrawCounts;
 import dev.weft.training.source.FeedSpec;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -46,9 +47,10 @@ record SourceFigures(long[] rows, long[] examples, double[] weights, Portions po
                 .toArray();
         double mean =
                 Arrays.stream(sums).sum() / Math.max(1, Arrays.stream(rows).sum());
-        Portions portions = spec.inPortions() ? Portions.forMeanWeight(mean > 0 ? mean : 1) : Portions.WHOLE_ROWS;
+        Portions portions = spec.inPortions() ? Portions.forMeanWeight(mean > 0 ? mean : 1, spec.boosts()) : Portions.WHOLE_ROWS;
+        double[] fed = portions.asFed(weights);
         long[] examples = IntStream.range(0, rows.length)
-                .mapToLong(at -> rows[at] * portions.of((float) weights[at]))
+                .mapToLong(at -> rows[at] * portions.of((float) fed[at]))
                 .toArray();
         return new SourceFigures(rows, examples, sums, portions);
     }
@@ -78,9 +80,21 @@ record SourceFigures(long[] rows, long[] examples, double[] weights, Portions po
         return Arrays.stream(examples).sum();
     }
 
+    double[] fedWeights() {
+        return portions.asFed(weights);
+    }
+
     double meanWeightOfAnExample() {
         var sum = new ExactSum();
-        Arrays.stream(weights).forEach(sum::add);
+        Arrays.stream(fedWeights()).forEach(sum::add);
         return sum.dividedBy(allExamples());
+    }
+
+    /** For each class, the log of its share of the weight that is fed over its share in the source. It is empty if those are equal. */
+    List<Double> logSharesFed() {
+        double meanBoost = Arrays.stream(weights).sum() / Arrays.stream(fedWeights()).sum();
+        return portions.boosts().stream()
+                .map(boost -> StrictMath.log(meanBoost / boost))
+                .toList();
     }
 }

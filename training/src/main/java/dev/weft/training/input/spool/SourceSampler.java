@@ -271,7 +271,7 @@ final class SourceSampler {
             throw new FeedException(
                     "Every row to train on has a weight of 0, or one too small to count; mend the weights, or REFIT the model to their new size");
         }
-        return spec.inPortions() ? Portions.forMeanWeight(candidates.meanWeight()) : Portions.WHOLE_ROWS;
+        return spec.inPortions() ? Portions.forMeanWeight(candidates.meanWeight(), spec.boosts()) : Portions.WHOLE_ROWS;
     }
 
     /** @param exact the counts once the copies have been dealt, which may differ a little from the figures that chose the strata */
@@ -284,7 +284,7 @@ final class SourceSampler {
         var dealt = SourceFigures.of(exact, spec.encoding(), figures.portions());
         requireRows(dealt.allRows());
         rowsDealt = dealt.allRows();
-        Blend mixed = Blend.of(spec, figures.weights(), dealt);
+        Blend mixed = Blend.of(spec, figures.fedWeights(), dealt);
         List<SpoolIndex.Part> parts = new ArrayList<>();
         for (int stratum = 0; stratum < drawn.windows().size(); stratum++) {
             Window window = drawn.windows().get(stratum);

@@ -8,6 +8,7 @@ import dev.weft.training.encoding.PredictionTarget;
 import dev.weft.training.input.scan.SourceEngine;
 import dev.weft.training.source.FeedSpec;
 import dev.weft.training.source.SourceQuery;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -24,14 +25,16 @@ final class SourceSizes {
             Optional<Holdout> holdout,
             Optional<PredictionTarget> target,
             Optional<String> weight,
-            boolean inPortions) {
+            boolean inPortions,
+ List<Double> boosts) {
         Key(FeedSpec spec) {
             this(
                     spec.source().query(),
                     spec.encoding().holdout(),
                     spec.encoding().target(),
                     spec.encoding().sampleWeight(),
-                    spec.inPortions());
+                    spec.inPortions(),
+ spec.boosts());
         }
     }
 

@@ -124,7 +124,7 @@ public record JobFinisher(ClusterNode cluster, Store store, Validator validator)
                     ? Outcome.RESULT_LOST
                     : finishUnjudged(run, loss.map("The best trial is lost. "::concat));
         }
-        Job job = Searches.decided(search);
+        Job job = Searches.decided(search, search.recipe().orElseThrow().model().encoding(store));
         Model model = job.recipe().orElseThrow().model();
         var content = new SharedContent(store);
         Optional<Version> own = Searches.rivalOf(snapshot, search);

@@ -8,6 +8,7 @@ import dev.weft.cluster.membership.Member;
 import dev.weft.language.ProgramException;
 import dev.weft.store.FileRef;
 import dev.weft.training.job.records.Trial.State;
+import dev.weft.training.encoding.Encoding;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,8 +46,8 @@ public final class Searches {
     private Searches() {}
 
     /** The model as it would be if it had been created with a trial's options. */
-    public static Model withOptionsOf(Model model, Trial trial) {
-        return model.withDefinition(model.definition().reshaped(trial.options()))
+    public static Model withOptionsOf(Model model, Encoding encoding, Trial trial) {
+        return model.withDefinition(model.definition().reshaped(trial.options()).startingAfresh(encoding))
                 .withPrecisionForItsWidth();
     }
 
@@ -109,7 +111,7 @@ public final class Searches {
      *
      * @param prepare gives a trial's model its rules for checks, or throws a {@link ModelException} if the cluster cannot train it
      */
-    public static Optional<Transaction> next(Snapshot snapshot, Job job, Instant now, UnaryOperator<Model> prepare) {
+    public static Optional<Transaction> next(Snapshot snapshot, Job job, Supplier<Encoding> encoding, Instant now, UnaryOperator<Model> prepare) {
         Search search = job.search().orElseThrow();
         List<Job> jobs = jobsOf(snapshot, job);
         Optional<Job> replay =
@@ -139,7 +141,7 @@ public final class Searches {
                 .filter(trial -> !late || (trial.iterations() == 0 && trial.number() <= Search.PLACES))
                 .findFirst();
         if (due.isPresent() || !jobs.isEmpty()) {
-            return due.map(trial -> start(snapshot, job, trial, now, prepare));
+            return due.map(trial -> start(snapshot, job, encoding.get(), trial, now, prepare));
         }
         if (!search.thatAre(State.WAITING).isEmpty() && (!late || search.entrants() == 0)) {
             return Optional.of(rewrite(Transaction.on(snapshot), job, search.inNextRound(left))
@@ -154,11 +156,11 @@ public final class Searches {
     }
 
     private static Transaction start(
-            Snapshot snapshot, Job job, Trial trial, Instant now, UnaryOperator<Model> prepare) {
+            Snapshot snapshot, Job job, Encoding encoding, Trial trial, Instant now, UnaryOperator<Model> prepare) {
         Search search = job.search().orElseThrow();
         Model model;
         try {
-            model = prepare.apply(withOptionsOf(keeperOf(job, trial), trial));
+            model = prepare.apply(withOptionsOf(keeperOf(job, trial), encoding, trial));
         } catch (ModelException | ProgramException e) {
             return rewrite(Transaction.on(snapshot), job, search.with(trial.failed(String.valueOf(e.getMessage()))))
                     .build();
@@ -288,11 +290,11 @@ public final class Searches {
     }
 
     /** The search as it is to end: its leader is the best trial, and its recipe has that trial's options. */
-    public static Job decided(Job job) {
+    public static Job decided(Job job, Encoding encoding) {
         Search search = job.search().orElseThrow();
         Trial best = search.leader().orElseThrow();
         TrainingRecipe recipe = job.recipe().orElseThrow();
-        return job.searching(search.with(best.in(State.BEST)), recipe.withModel(withOptionsOf(recipe.model(), best)));
+        return job.searching(search.with(best.in(State.BEST)), recipe.withModel(withOptionsOf(recipe.model(), encoding, best)));
     }
 
     /** Whether anything speaks against the best trial, other than a wish not to publish. */

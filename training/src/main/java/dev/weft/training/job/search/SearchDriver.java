@@ -243,7 +243,7 @@ public final class SearchDriver implements AutoCloseable {
                     .committed();
         }
         Optional<Transaction> next =
-                Searches.next(snapshot, job, cluster.catalog().now(), trial -> prepared(job, trial));
+                Searches.next(snapshot, job, () -> job.recipe().orElseThrow().model().encoding(store), cluster.catalog().now(), trial -> prepared(job, trial));
         if (next.isPresent()) {
             return cluster.catalog().commit(next.get()).committed();
         }

@@ -93,6 +93,6 @@ final class BinFitterTest {
             histogram.add(values.applyAsDouble(row), 1);
         }
         var scalings = new ScalingFitter(new SourceColumn("x", "double", SourceColumn.Kind.NUMBER));
-        return BinFitter.fit(histogram, scalings.standard(summary, rows), KNOTS_MAX);
+        return BinFitter.fit(histogram, scalings.standard(summary, rows), KNOTS_MAX, 1);
     }
 }

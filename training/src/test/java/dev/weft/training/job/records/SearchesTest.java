@@ -11,6 +11,7 @@ import dev.weft.testkit.MemoryCatalog;
 import dev.weft.training.encoding.RowCounts;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.Trial.State;
+import dev.weft.training.job.StagedModel;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.Models;
@@ -59,7 +60,7 @@ final class SearchesTest {
         assertThat(now().scan("version/")).allMatch(entry -> entry.key().contains("/12/"));
 
         var verdict = new HoldoutVerdict(Optional.of(version(80, 0)), Optional.empty());
-        apply(Searches.end(Transaction.on(now()), Searches.decided(search()), verdict, Optional.empty(), time));
+        apply(Searches.end(Transaction.on(now()), Searches.decided(search(), StagedModel.ENCODING), verdict, Optional.empty(), time));
         assertThat(Models.get(now(), "m").options().values()).containsEntry("hidden", List.of(12L));
         assertThat(Tags.of(now(), MODEL).published()).contains(80L);
         assertNoTrialIsLeft();
@@ -145,7 +146,7 @@ final class SearchesTest {
     }
 
     private Optional<Transaction> next() {
-        return Searches.next(now(), search(), time, UnaryOperator.identity());
+        return Searches.next(now(), search(), () -> StagedModel.ENCODING, time, UnaryOperator.identity());
     }
 
     /** Later trials, and later versions, have lower losses. */

@@ -61,6 +61,8 @@ final class SpoolFuzzTest {
                                     0)),
                     List.of()),
             List.of(1.0, 2.0),
+            List.of(1.0, 2.0),
+            List.of(),
             1.5,
             Portions.WHOLE_ROWS,
             Blend.uniform(ROWS, ROWS));
