@@ -35,7 +35,11 @@ public record EncodingOptions(
      * @param worthOfARow see {@link RareClasses#worthOfARow}
      */
     public int rareRows(double worthOfARow) {
-        return inputs.rareKeyRows().orElse(maskRate > 0 ? (int) Math.min(RARE_KEY_ROWS_DEFAULT_MAX, RARE_KEY_ROWS_DEFAULT / worthOfARow) : 0);
+        return inputs.rareKeyRows()
+                .orElse(
+                        maskRate > 0
+                                ? (int) Math.min(RARE_KEY_ROWS_DEFAULT_MAX, RARE_KEY_ROWS_DEFAULT / worthOfARow)
+                                : 0);
     }
 
     /** These options, under which just the given columns are embedded, as a fit has embedded them. */

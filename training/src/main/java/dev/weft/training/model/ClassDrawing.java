@@ -100,7 +100,9 @@ public record ClassDrawing(
         return encoding.target().orElse(null) instanceof PredictionTarget.Classes classes
                 && (!RareClasses.boosts(classes).isEmpty()
                         || (encoding.rows() >= ROWS_MIN
-                && !ClassChances.AUTO.of(classes, classes.fittedWeights()).isEmpty()));
+                                && !ClassChances.AUTO
+                                        .of(classes, classes.fittedWeights())
+                                        .isEmpty()));
     }
 
     /**
@@ -146,7 +148,8 @@ public record ClassDrawing(
     }
 
     /** The epsilon under which a key's vector moves by the rare rows that it has, or none. Newcomers are told apart only by the usual one. */
-    static Map<String, Object> epsilonFor(ModelOptions options, Encoding encoding, PredictionTarget.Classes classes, Map<String, Object> given) {
+    static Map<String, Object> epsilonFor(
+            ModelOptions options, Encoding encoding, PredictionTarget.Classes classes, Map<String, Object> given) {
         double worth = RareClasses.worthOfARow(classes);
         boolean newcomers = encoding.embedded().stream().anyMatch(keys -> keys.maskRate() == keys.nullRate());
         if (worth == 1

@@ -19,8 +19,14 @@ import java.util.Map;
  */
 final class OptimizerOptions {
     static final String EMBEDDING_EPSILON = "embedding_epsilon";
-    static final List<String> ALTERABLE =
-            List.of("weight_decay", "clip_norm", "warmup_iterations", "decay_iterations", "decay_shape", "decay_to", EMBEDDING_EPSILON);
+    static final List<String> ALTERABLE = List.of(
+            "weight_decay",
+            "clip_norm",
+            "warmup_iterations",
+            "decay_iterations",
+            "decay_shape",
+            "decay_to",
+            EMBEDDING_EPSILON);
     static final List<String> NAMES = OptionValues.concat(
             List.of("optimizer", "provisional_update", "base_width", "average_iterations", "muon_tile"), ALTERABLE);
 
@@ -115,7 +121,8 @@ final class OptimizerOptions {
                 // With Adam's own, the vector of a key without a rare row moves as fast as any, and rare rows are
                 // learned by heart. A new model with a rare class gets a larger one. It is off for the others, whose
                 // keys it would slow. See journal/rare-rows.md.
-                values.number(EMBEDDING_EPSILON, epsilon -> epsilon >= 0, "a number of at least 0").orElse(0.0));
+                values.number(EMBEDDING_EPSILON, epsilon -> epsilon >= 0, "a number of at least 0")
+                        .orElse(0.0));
     }
 
     private static int tile(OptionValues values, Optimizer optimizer, int batchSize) {

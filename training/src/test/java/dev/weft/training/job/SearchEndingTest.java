@@ -222,7 +222,9 @@ final class SearchEndingTest {
     @Test
     void aModelIsTooLargeOnlyIfAllNodesAreUp() {
         Model wide = Searches.withOptionsOf(
-                staged.model, StagedModel.ENCODING, Trial.of(1, Map.of("hidden", List.of(16_384, 16_384)), Trial.State.WAITING));
+                staged.model,
+                StagedModel.ENCODING,
+                Trial.of(1, Map.of("hidden", List.of(16_384, 16_384)), Trial.State.WAITING));
         assertThatThrownBy(() -> staged.planner.checkTrainable(wide, 0)).isInstanceOf(ModelException.class);
 
         Member absent = staged.nodes.getLast().self();

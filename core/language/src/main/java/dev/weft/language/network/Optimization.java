@@ -28,7 +28,15 @@ public record Optimization(
     private static final int AVERAGED_PART = 10;
 
     /** With Adam's usual epsilon. */
-    public Optimization(Optimizer optimizer, double weightDecay, double clipNorm, RateSchedule schedule, boolean provisional, int baseWidth, int averageIterations, int tile) {
+    public Optimization(
+            Optimizer optimizer,
+            double weightDecay,
+            double clipNorm,
+            RateSchedule schedule,
+            boolean provisional,
+            int baseWidth,
+            int averageIterations,
+            int tile) {
         this(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, averageIterations, tile, 0);
     }
 
@@ -52,7 +60,8 @@ public record Optimization(
     }
 
     public Optimization withProvisionalUpdate() {
-        return new Optimization(optimizer, weightDecay, clipNorm, schedule, true, baseWidth, averageIterations, tile, keyedEpsilon);
+        return new Optimization(
+                optimizer, weightDecay, clipNorm, schedule, true, baseWidth, averageIterations, tile, keyedEpsilon);
     }
 
     public Optimization withBaseWidth(int width) {
@@ -61,7 +70,8 @@ public record Optimization(
     }
 
     public Optimization averagedOver(int iterations) {
-        return new Optimization(optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, iterations, tile, keyedEpsilon);
+        return new Optimization(
+                optimizer, weightDecay, clipNorm, schedule, provisional, baseWidth, iterations, tile, keyedEpsilon);
     }
 
     public boolean averages() {

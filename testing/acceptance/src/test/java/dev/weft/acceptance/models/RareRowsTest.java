@@ -72,7 +72,9 @@ final class RareRowsTest {
         assertThat((double) found.get("loss"))
                 .as("the loss on new rows, beside a constant's")
                 .isLessThan(-share * Math.log(share) - (1 - share) * Math.log(1 - share));
-        assertThat((double) found.get("ratio") / luck).as("predicted over actual").isCloseTo(1, within(0.1));
+        assertThat((double) found.get("ratio") / luck)
+                .as("predicted over actual")
+                .isCloseTo(1, within(0.1));
     }
 
     @Test
@@ -130,8 +132,9 @@ final class RareRowsTest {
     @Test
     void aRareClassBesideAThinnedAndACommonOneIsPredictedAtItsRate() {
         train("numbers", "a, b, c, d, IF(id % 800 = 0, 'lost', IF(c + 0.3 * d > 0.7, 'late', 'fine')) AS y", "", 2);
-        assertThat(sql.doubleValue(
-                        "SELECT avg(probabilities[3]) * 800 FROM TABLE(predict('scarce', TABLE(SELECT * FROM numbers WHERE id < 0)))"))
+        assertThat(
+                        sql.doubleValue(
+                                "SELECT avg(probabilities[3]) * 800 FROM TABLE(predict('scarce', TABLE(SELECT * FROM numbers WHERE id < 0)))"))
                 .isCloseTo(1, within(0.1));
     }
 
@@ -141,7 +144,8 @@ final class RareRowsTest {
         sql.run("""
                 CREATE OR REPLACE MODEL scarce WITH (label = 'y', id = 'id', holdout = 0.2, hidden = ARRAY[8, 8], batch_size = %d)
                 AS SELECT id, a, b, a > 2 AS y FROM numbers WHERE id < 2000""".formatted(search.startsWith("average") ? 64 : 256));
-        Map<String, Object> best = Models.row(sql, "TRAIN MODEL scarce FOR 10 ITERATIONS SEARCH (%s)".formatted(search));
+        Map<String, Object> best =
+                Models.row(sql, "TRAIN MODEL scarce FOR 10 ITERATIONS SEARCH (%s)".formatted(search));
         sql.run(((String) sql.value("SHOW CREATE MODEL scarce")).replaceFirst("CREATE", "CREATE OR REPLACE"));
         assertThat(Models.row(sql, "TRAIN MODEL scarce TO VERSION " + best.get("version")))
                 .containsEntry("fingerprint", best.get("fingerprint"));
@@ -161,8 +165,9 @@ final class RareRowsTest {
     }
 
     private static String encodingOf(String text) {
-        return (String) sql.rows("CREATE OR REPLACE MODEL scarce WITH (label = 'y') AS SELECT %s AS note, y FROM numbers WHERE id >= 0"
-                        .formatted(text))
+        return (String) sql.rows(
+                        "CREATE OR REPLACE MODEL scarce WITH (label = 'y') AS SELECT %s AS note, y FROM numbers WHERE id >= 0"
+                                .formatted(text))
                 .getFirst()
                 .get(3);
     }

@@ -102,7 +102,8 @@ final class DistinctCount {
 
     /** Whether most rows have regular keys, and beside those are keys that occur only once, as new customers do. */
     boolean hasNewcomers() {
-        // A key that a sample has once may have more rows in the source, and those that it has twice show how many such there are.
+        // A key that a sample has once may have more rows in the source, and those that it has twice show how many such
+        // there are.
         double ofTheTail = Math.max(ONCE_FOR_TWICE_IN_A_TAIL, 2 * (oneIn - 1)) * sample.shareWith(2);
         double once = (sample.shareWith(1) - ofTheTail) * (double) amongThoseAdded();
         return once * (double) oneIn >= NEWCOMERS_MIN && 2 * once < total;

@@ -90,7 +90,8 @@ public final class EncodingFitter {
                         ? fitter(position)
                                 .embedded(
                                         embedded.indexOf(position),
-                                        roles.texts().contains(position), worthOfARow)
+                                        roles.texts().contains(position),
+                                        worthOfARow)
                         : feature(position, worthOfARow))
                 .toList();
         Optional<Encoding.Id> id = roles.hasId()
@@ -116,7 +117,9 @@ public final class EncodingFitter {
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
                 true,
-                IntStream.range(0, roles.crossed().size()).mapToObj(index -> cross(index, worthOfARow)).toList(),
+                IntStream.range(0, roles.crossed().size())
+                        .mapToObj(index -> cross(index, worthOfARow))
+                        .toList(),
                 SampleWeights.exponentFor(profile.largestWeight()));
     }
 

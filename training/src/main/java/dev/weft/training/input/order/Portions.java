@@ -12,7 +12,9 @@ import java.util.stream.IntStream;
  * @param weightMax of a portion
  * @param boosts see {@link dev.weft.training.encoding.RareClasses#boosts}. Rows are fed without them
  */
-public record Portions(double weightMax, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Double> boosts) {
+public record Portions(
+        double weightMax,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Double> boosts) {
     public static final Portions WHOLE_ROWS = new Portions(Double.MAX_VALUE, List.of());
 
     /** A portion weighs at most three to six times a row's mean, so a pass grows by a third at most. */

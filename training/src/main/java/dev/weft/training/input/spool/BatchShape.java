@@ -50,8 +50,8 @@ record BatchShape(
                 batchSize,
                 ExampleFormat.of(spec.encoding()),
                 weights,
- Doubles.asList(figures.portions().asFed(Doubles.toArray(weights))),
- figures.logSharesFed(),
+                Doubles.asList(figures.portions().asFed(Doubles.toArray(weights))),
+                figures.logSharesFed(),
                 figures.meanWeightOfAnExample(),
                 figures.portions(),
                 blend);

@@ -47,7 +47,8 @@ record SourceFigures(long[] rows, long[] examples, double[] weights, Portions po
                 .toArray();
         double mean =
                 Arrays.stream(sums).sum() / Math.max(1, Arrays.stream(rows).sum());
-        Portions portions = spec.inPortions() ? Portions.forMeanWeight(mean > 0 ? mean : 1, spec.boosts()) : Portions.WHOLE_ROWS;
+        Portions portions =
+                spec.inPortions() ? Portions.forMeanWeight(mean > 0 ? mean : 1, spec.boosts()) : Portions.WHOLE_ROWS;
         double[] fed = portions.asFed(weights);
         long[] examples = IntStream.range(0, rows.length)
                 .mapToLong(at -> rows[at] * portions.of((float) fed[at]))
@@ -92,7 +93,8 @@ record SourceFigures(long[] rows, long[] examples, double[] weights, Portions po
 
     /** For each class, the log of its share of the weight that is fed over its share in the source. It is empty if those are equal. */
     List<Double> logSharesFed() {
-        double meanBoost = Arrays.stream(weights).sum() / Arrays.stream(fedWeights()).sum();
+        double meanBoost =
+                Arrays.stream(weights).sum() / Arrays.stream(fedWeights()).sum();
         return portions.boosts().stream()
                 .map(boost -> StrictMath.log(meanBoost / boost))
                 .toList();

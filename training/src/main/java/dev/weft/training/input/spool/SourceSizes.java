@@ -26,7 +26,7 @@ final class SourceSizes {
             Optional<PredictionTarget> target,
             Optional<String> weight,
             boolean inPortions,
- List<Double> boosts) {
+            List<Double> boosts) {
         Key(FeedSpec spec) {
             this(
                     spec.source().query(),
@@ -34,7 +34,7 @@ final class SourceSizes {
                     spec.encoding().target(),
                     spec.encoding().sampleWeight(),
                     spec.inPortions(),
- spec.boosts());
+                    spec.boosts());
         }
     }
 

@@ -7,8 +7,8 @@ import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.language.ProgramException;
 import dev.weft.store.FileRef;
-import dev.weft.training.job.records.Trial.State;
 import dev.weft.training.encoding.Encoding;
+import dev.weft.training.job.records.Trial.State;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelException;
 import dev.weft.training.model.Models;
@@ -111,7 +111,8 @@ public final class Searches {
      *
      * @param prepare gives a trial's model its rules for checks, or throws a {@link ModelException} if the cluster cannot train it
      */
-    public static Optional<Transaction> next(Snapshot snapshot, Job job, Supplier<Encoding> encoding, Instant now, UnaryOperator<Model> prepare) {
+    public static Optional<Transaction> next(
+            Snapshot snapshot, Job job, Supplier<Encoding> encoding, Instant now, UnaryOperator<Model> prepare) {
         Search search = job.search().orElseThrow();
         List<Job> jobs = jobsOf(snapshot, job);
         Optional<Job> replay =
@@ -294,7 +295,8 @@ public final class Searches {
         Search search = job.search().orElseThrow();
         Trial best = search.leader().orElseThrow();
         TrainingRecipe recipe = job.recipe().orElseThrow();
-        return job.searching(search.with(best.in(State.BEST)), recipe.withModel(withOptionsOf(recipe.model(), encoding, best)));
+        return job.searching(
+                search.with(best.in(State.BEST)), recipe.withModel(withOptionsOf(recipe.model(), encoding, best)));
     }
 
     /** Whether anything speaks against the best trial, other than a wish not to publish. */

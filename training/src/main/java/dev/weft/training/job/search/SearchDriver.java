@@ -242,8 +242,12 @@ public final class SearchDriver implements AutoCloseable {
                             snapshot, job, cluster.catalog().now()))
                     .committed();
         }
-        Optional<Transaction> next =
-                Searches.next(snapshot, job, () -> job.recipe().orElseThrow().model().encoding(store), cluster.catalog().now(), trial -> prepared(job, trial));
+        Optional<Transaction> next = Searches.next(
+                snapshot,
+                job,
+                () -> job.recipe().orElseThrow().model().encoding(store),
+                cluster.catalog().now(),
+                trial -> prepared(job, trial));
         if (next.isPresent()) {
             return cluster.catalog().commit(next.get()).committed();
         }

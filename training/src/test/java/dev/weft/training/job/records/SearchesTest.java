@@ -9,9 +9,9 @@ import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
 import dev.weft.testkit.MemoryCatalog;
 import dev.weft.training.encoding.RowCounts;
+import dev.weft.training.job.StagedModel;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.records.Trial.State;
-import dev.weft.training.job.StagedModel;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.model.Models;
@@ -60,7 +60,12 @@ final class SearchesTest {
         assertThat(now().scan("version/")).allMatch(entry -> entry.key().contains("/12/"));
 
         var verdict = new HoldoutVerdict(Optional.of(version(80, 0)), Optional.empty());
-        apply(Searches.end(Transaction.on(now()), Searches.decided(search(), StagedModel.ENCODING), verdict, Optional.empty(), time));
+        apply(Searches.end(
+                Transaction.on(now()),
+                Searches.decided(search(), StagedModel.ENCODING),
+                verdict,
+                Optional.empty(),
+                time));
         assertThat(Models.get(now(), "m").options().values()).containsEntry("hidden", List.of(12L));
         assertThat(Tags.of(now(), MODEL).published()).contains(80L);
         assertNoTrialIsLeft();

@@ -143,7 +143,10 @@ record ChangingStatements(
             options.putAll(encoding.optionsForColumns());
             UnaryOperator<Model> calibrated = model -> {
                 Model changed = redefined.apply(model);
-                return changed.withDefinition(trained ? changed.definition().calibratedForNewRarity(old, encoding) : changed.definition().startingAfresh(encoding));
+                return changed.withDefinition(
+                        trained
+                                ? changed.definition().calibratedForNewRarity(old, encoding)
+                                : changed.definition().startingAfresh(encoding));
             };
             Model written = calibrated.apply(seen);
             Model next = written.fittedAs(
