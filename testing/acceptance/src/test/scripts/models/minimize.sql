@@ -81,7 +81,7 @@ FROM plane.w new, plane.w FOR VERSION AS OF 160 old, plane.w FOR VERSION AS OF 1
 > moved_at_first | moved_later
 > true | 0.0
 ALTER MODEL plane SET (optimizer = 'adam');
-> ERROR: Option 'optimizer' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
+> ERROR: Option 'optimizer' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, embedding_epsilon, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
 DROP MODEL plane;
 
 -- The standard network is a forward pass and MINIMIZE.

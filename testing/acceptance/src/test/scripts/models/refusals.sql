@@ -87,7 +87,7 @@ DELETE FROM refused.weights;
 > ERROR: Table 'refused.weights' is read-only
 
 ALTER MODEL refused SET (batch_size = 4);
-> ERROR: Option 'batch_size' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
+> ERROR: Option 'batch_size' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, embedding_epsilon, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
 ALTER MODEL refused SET (learning_rate = 'fast');
 > ERROR: Option 'learning_rate' must be a number of at least 0
 TRAIN MODEL refused FOR 1 ITERATION WITH (commit_evry = 1);

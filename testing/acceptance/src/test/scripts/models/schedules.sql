@@ -57,7 +57,7 @@ ALTER MODEL nightly SET SCHEDULE '0 22 * * *';
 > ERROR: line 1:46: Expected FOR n ITERATIONS, FOR n EPOCHS, FOR INTERVAL or TO VERSION n, but found the end of the statement
 
 ALTER MODEL nightly SET (holdout = 0.5);
-> ERROR: Option 'holdout' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
+> ERROR: Option 'holdout' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, embedding_epsilon, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
 
 ALTER MODEL nightly DROP SCHEDULE;
 

@@ -121,7 +121,7 @@ CREATE MODEL IF NOT EXISTS twin CLONE prod;
 CREATE MODEL twin CLONE prod;
 > ERROR: Model 'twin' already exists
 CREATE MODEL wider CLONE prod WITH (hidden = ARRAY[16]);
-> ERROR: Option 'hidden' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
+> ERROR: Option 'hidden' cannot be altered; these can: learning_rate, weight_decay, clip_norm, warmup_iterations, decay_iterations, decay_shape, decay_to, embedding_epsilon, dropout, holdout_rows, validate_every, patience, min_delta, restore_best, keep_versions, keep_jobs, publish_margin, max_skipped_share, geometry, precision, class_chances
 CREATE OR REPLACE MODEL prod CLONE prod;
 > ERROR: A model cannot be replaced by its own clone; RESTORE VERSION goes back to an older version
 SELECT version, tags, cloned_from FROM twin.versions;
