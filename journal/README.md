@@ -159,6 +159,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [The known issues of 377fade0](known-issues-of-377fade0.md) | What became of each weakness that the release admitted |
 | [The promises at 377fade0](promises-at-377fade0.md) | The second frozen list, P121 to P246, and the sentences that had been weakened |
 | [The promises of format 5](promises-of-format-5.md) | The third frozen list, P247 to P296, with the rules that judge them |
+| [The promises at bcc05fe3](promises-at-bcc05fe3.md) | The fourth frozen list, with what had been weakened, and where the documents contradicted each other |
 | [What checks the other promises](promise-coverage.md) | The test or rule for each promise that the outside checker does not judge |
 | [Checking the promises on models](model-promise-checks.md) | Searches, changed models, mixed kernels and Iceberg sources under faults |
 | [The fault campaign](fault-campaign.md) | Every run of the promise checker on real processes, and what it found |

@@ -704,3 +704,12 @@ Someone who had written none of the system traced each script that did not hold.
 We take that for the cause, but the broken run's logs are gone.
 
 In all, 305 of the 318 hold as they are. T8 to T13 ran twice, and held both times. Three tries ended at once on ports that were taken: one of Y11, one of F3's copy, and all of X.
+
+## The release bcc05fe3, by a new tester
+
+The outside checker ran twice on three gateways and one worker, which shared three cores. That is few, so the times say little.
+
+| Seed | Seconds | Outcome |
+|--:|--:|---|
+| 880417 | 600 | **`ROWS_CHANGE_APART` was broken** in 1 of 119 checks, which became [a bug](bugs/slow-source-conflicted-with-any-change.md). `RESTARTS_UNNOTICED` was broken in 7 of 847: exports that a gateway refused with 503 after its restart was announced. The tester took that for a false alarm, since the reply says to go elsewhere. Five targets for recovery were missed |
+| 880418 | 440 | All 39 rules that had something to judge held |
