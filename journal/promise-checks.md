@@ -711,5 +711,5 @@ The outside checker ran twice on three gateways and one worker, which shared thr
 
 | Seed | Seconds | Outcome |
 |--:|--:|---|
-| 880417 | 600 | **`ROWS_CHANGE_APART` was broken** in 1 of 119 checks, which became [a bug](bugs/slow-source-conflicted-with-any-change.md). `RESTARTS_UNNOTICED` was broken in 7 of 847: exports that a gateway refused with 503 after its restart was announced. The tester took that for a false alarm, since the reply says to go elsewhere. Five targets for recovery were missed |
-| 880418 | 440 | All 39 rules that had something to judge held |
+| 880417 | 600 | **`ROWS_CHANGE_APART` was broken** in 1 of 119 checks, which became [a bug](bugs/slow-source-conflicted-with-any-change.md). `RESTARTS_UNNOTICED` was broken in 7 of 847: exports that a gateway refused with 503 after its restart was announced. The tester took that for a false alarm, since the reply says to go elsewhere. Three of four targets for recovery were missed |
+| 880418 | 440 | All 39 rules that had something to judge held. Two of four targets were missed |
