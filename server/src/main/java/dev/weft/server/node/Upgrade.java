@@ -14,7 +14,7 @@ import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.EarlierViews;
 import dev.weft.sql.tables.catalog.ListingName;
 import dev.weft.sql.tables.catalog.SchemaRepair;
-import dev.weft.sql.trino.internal.NamesInQueries;
+import dev.weft.sql.trino.admission.NamesInQueries;
 import dev.weft.training.job.records.PublishingMigration;
 import dev.weft.training.job.records.UpgradedJobs;
 import dev.weft.training.model.NetworkMigration;

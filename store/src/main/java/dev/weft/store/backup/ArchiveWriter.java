@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -161,8 +162,10 @@ public final class ArchiveWriter implements AutoCloseable {
     /**
      * Deletes all backups but the latest few, with the files that only they need, and returns how many went. It deletes nothing if one of
      * those few has a damaged list or index, or if each lacks a file. One among them that may have broken off is kept too, and not counted. So is one that is being read.
+     *
+     * @param spared those with which a restore may go on
      */
-    public int keepLatest(int count) throws IOException {
+    public int keepLatest(int count, Set<Archive.Dated> spared) throws IOException {
         int firstKept = dates.size();
         for (int counted = 0; counted < count && firstKept > 0; firstKept--) {
             if (!archive.mayHaveBrokenOff(dates.get(firstKept - 1))) {
@@ -170,6 +173,7 @@ public final class ArchiveWriter implements AutoCloseable {
             }
         }
         List<Archive.Dated> expired = new ArrayList<>(dates.subList(0, firstKept));
+        expired.removeAll(spared);
         expired.removeAll(movers.datesInUse().anywhere());
         if (!expired.isEmpty()) {
             dates.removeAll(expired);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -168,7 +169,8 @@ final class ArchiveWriterTest {
             backUp(write(2));
             assertThatThrownBy(() -> paused.add(setOf(write(1)), Instant.EPOCH, new Index(DataFormat.CURRENT)))
                     .hasMessageContaining("Another writer has taken over");
-            assertThatThrownBy(() -> paused.keepLatest(1)).hasMessageContaining("Another writer has taken over");
+            assertThatThrownBy(() -> paused.keepLatest(1, Set.of()))
+                    .hasMessageContaining("Another writer has taken over");
         }
         assertThat(archive().dates()).hasSize(3);
         assertThat(damaged()).isEmpty();
@@ -194,7 +196,7 @@ final class ArchiveWriterTest {
         });
         try (var paused =
                 ArchiveWriter.open(nodes.get(1), new Archive(TargetAddress.of(folder), pausing), new Headway())) {
-            paused.keepLatest(1);
+            paused.keepLatest(1, Set.of());
         }
         assertThat(folder.resolve(Archive.nameOf(undropped.getFirst()))).doesNotExist();
         assertThat(archive().dates()).hasSize(2);
@@ -212,7 +214,7 @@ final class ArchiveWriterTest {
         assertThat(damaged()).isEmpty();
         backUp(write(1));
         try (var writer = ArchiveWriter.open(nodes.getFirst(), archive(), new Headway())) {
-            writer.keepLatest(1);
+            writer.keepLatest(1, Set.of());
         }
         assertThat(folder.resolve("files").toFile().list()).hasSize(1);
 
@@ -233,7 +235,7 @@ final class ArchiveWriterTest {
         });
         try (var writer =
                 ArchiveWriter.open(nodes.get(1), new Archive(TargetAddress.of(folder), failing), new Headway())) {
-            assertThatThrownBy(() -> writer.keepLatest(1)).hasMessageContaining("Connection reset");
+            assertThatThrownBy(() -> writer.keepLatest(1, Set.of())).hasMessageContaining("Connection reset");
         }
         backUp(undropped);
         assertThat(folder.resolve("writers")).isEmptyDirectory();
@@ -257,7 +259,7 @@ final class ArchiveWriterTest {
         });
         try (var writer =
                 ArchiveWriter.open(nodes.get(1), new Archive(TargetAddress.of(folder), unanswering), new Headway())) {
-            writer.keepLatest(1);
+            writer.keepLatest(1, Set.of());
         }
         backUp(undropped);
         sound.delete(Archive.nameOf(undropped.getFirst()));
@@ -279,13 +281,13 @@ final class ArchiveWriterTest {
         Archive.Dated latest = backUp(write(1));
         try (var _ = nodes.getFirst().datesInUse().use(List.of(oldest));
                 var writer = ArchiveWriter.open(nodes.get(1), archive(), new Headway())) {
-            assertThat(writer.keepLatest(1)).isOne();
+            assertThat(writer.keepLatest(1, Set.of())).isOne();
         }
         assertThat(archive().dates()).containsExactly(oldest, latest);
         assertThat(damaged()).isEmpty();
 
         try (var writer = ArchiveWriter.open(nodes.get(1), archive(), new Headway())) {
-            assertThat(writer.keepLatest(1)).isOne();
+            assertThat(writer.keepLatest(1, Set.of())).isOne();
         }
     }
 
@@ -305,7 +307,7 @@ final class ArchiveWriterTest {
         backUp(files.subList(0, 2));
         backUp(files.subList(1, 3));
         try (var writer = ArchiveWriter.open(nodes.getFirst(), archive(), new Headway())) {
-            assertThat(writer.keepLatest(1)).isOne();
+            assertThat(writer.keepLatest(1, Set.of())).isOne();
         }
         assertThat(folder.resolve("files").toFile().list()).hasSize(2);
         assertThat(damaged()).isEmpty();

@@ -103,7 +103,7 @@ final class SickAndAbsentNodesTest {
     /** The operator polls with a prepared statement, at the gateway that leaves. */
     @Test
     void aStopWaitsUntilAReaderHasItsLastReply() throws Exception {
-        JsonNode reply = json(send("POST", "/v1/statement", "SELECT random()"));
+        JsonNode reply = json(send("POST", "/v1/statement", "SELECT random() FROM UNNEST(sequence(1, 100))"));
         while (!reply.has("data")) {
             reply = next(reply);
         }
@@ -112,7 +112,7 @@ final class SickAndAbsentNodesTest {
             sql.run("ANNOUNCE NODE '%s' AWAY FOR '1h'".formatted(address));
             awaitWait("its clients' statements to end");
             // Any statement holds up a stop for two seconds after its end.
-            Deadline watched = Deadline.after(Duration.ofSeconds(6));
+            Deadline watched = Deadline.after(Duration.ofSeconds(8));
             try (PreparedStatement poll = operator.connection()
                     .prepareStatement("SELECT stop_waits_for FROM system.nodes WHERE address = ?")) {
                 poll.setString(1, address);

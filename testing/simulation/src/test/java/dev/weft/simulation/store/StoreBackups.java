@@ -100,7 +100,7 @@ final class StoreBackups {
                         new Index(DataFormat.CURRENT, List.copyOf(ledger.reachable(pin.snapshot()))));
             }
             world.count("backup");
-            if (writer.keepLatest(1 + world.random.nextInt(3)) > 0) {
+            if (writer.keepLatest(1 + world.random.nextInt(3), Set.of()) > 0) {
                 world.count("backup expired");
             }
             readBack(files.where(file -> !file.manifest() && world.random.nextInt(4) == 0), movers, store);

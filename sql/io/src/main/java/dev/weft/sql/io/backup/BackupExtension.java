@@ -68,7 +68,7 @@ public final class BackupExtension implements Extension, AutoCloseable {
 
     private String run(BackupJob job) throws IOException, InterruptedException {
         try (Archive archive = movers.open(job.order.address())) {
-            var backups = new Backups(cluster.clusterId(), store, movers, archive, job);
+            var backups = new Backups(cluster.clusterId(), cluster.catalog(), store, movers, archive, job);
             return switch (job.order.action()) {
                 case BackupOrder.Take take -> backups.take(take);
                 case BackupOrder.ListDates _ -> backups.list();

@@ -2,6 +2,7 @@ package dev.weft.sql.io.backup;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.base.DataFormat;
+import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.store.FileRef;
 import dev.weft.store.PinnedSnapshot;
@@ -16,10 +17,11 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 
 /** Takes, lists, checks and expires the backups of one archive. Each method returns what the user is to read. */
-record Backups(String cluster, Store store, Movers movers, Archive archive, BackupJob job) {
+record Backups(String cluster, Catalog catalog, Store store, Movers movers, Archive archive, BackupJob job) {
     private static final int DAMAGED_FILES_NAMED_MAX = 1000;
 
     String take(BackupOrder.Take order) throws IOException, InterruptedException {
@@ -50,13 +52,17 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
                     new BackupContents(pin.snapshot(), store, writer, movers.fan(), job::warn).choose(listing, earlier);
             writer.add(backup.files(), listing.takenAt(), new SavedBackup.Index(DataFormat.CURRENT, backup.listing()));
             try {
-                writer.keepLatest(order.keep());
+                writer.keepLatest(order.keep(), datesBegun());
             } catch (IOException | UncheckedIOException | ClusterException _) {
                 job.warn("The backup is whole, but older ones could not be expired; weft backups expire says why.");
             }
             return "Backed up to %s (%s; written: %s)."
                     .formatted(archive.address(), backup.summary(), SavedBackup.readable(job.headway.bytesDone()));
         }
+    }
+
+    private Set<Archive.Dated> datesBegun() {
+        return RestoredFiles.datesBegun(movers.patiently(job.headway, catalog::snapshot));
     }
 
     private boolean awaitsRestore(Snapshot snapshot, ArchiveWriter writer) {
@@ -106,7 +112,9 @@ record Backups(String cluster, Store store, Movers movers, Archive archive, Back
         SavedBackup.datesIn(archive);
         try (var writer = ArchiveWriter.open(movers, archive, job.headway)) {
             return "Backups expired: %d; kept: %d."
-                    .formatted(writer.keepLatest(keep), writer.dates().size());
+                    .formatted(
+                            writer.keepLatest(keep, datesBegun()),
+                            writer.dates().size());
         }
     }
 }

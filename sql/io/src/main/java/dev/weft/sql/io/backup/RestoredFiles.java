@@ -19,6 +19,7 @@ import dev.weft.store.PinnedSnapshot;
 import dev.weft.store.Store;
 import dev.weft.store.StoredFile;
 import dev.weft.store.UnreadableFileException;
+import dev.weft.store.backup.Archive;
 import dev.weft.store.backup.Chore;
 import dev.weft.store.backup.Movers;
 import io.airlift.log.Logger;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
@@ -37,12 +39,16 @@ import java.util.stream.Collectors;
 final class RestoredFiles implements AutoCloseable {
     private static final Logger LOG = Logger.get(RestoredFiles.class);
     private static final String PREFIX = "restore/checkpoint/";
+    private static final String BEGUN = "begun";
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(3);
     private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
     private static final int DELETIONS_MAX = 1000;
 
     /** Its root is a manifest whose children are the new files, and whose payload lists the old ones. */
     private record Checkpoint(int fewestCopies) {}
+
+    /** It lies among the checkpoints, and ends with them, but has no root. */
+    private record Begun(Archive.Dated date) {}
 
     private final Catalog catalog;
     private final Store store;
@@ -65,8 +71,8 @@ final class RestoredFiles implements AutoCloseable {
         this.pin = store.pin();
     }
 
-    /** Takes over those files of earlier tries that the store still has, and returns how many they are. */
-    int resume() {
+    /** Records that this backup is needed. Takes over those files of earlier tries that the store still has, and returns how many they are. */
+    int resume(Archive.Dated date) {
         List<Entry> checkpoints = pin.snapshot().scan(prefix);
         pin.keepOnly(checkpoints.stream().map(Entry::key).collect(Collectors.toSet()));
         if (checkpoints.isEmpty() && pin.snapshot().last(prefixOfThing).isPresent()) {
@@ -74,7 +80,13 @@ final class RestoredFiles implements AutoCloseable {
             catalog.update(snapshot ->
                     Transaction.on(snapshot).deleteUnder(prefixOfThing).build());
         }
+        catalog.update(snapshot -> lease.guard(Transaction.on(snapshot))
+                .put(prefix + BEGUN, new Begun(date))
+                .build());
         for (Entry checkpoint : checkpoints) {
+            if (checkpoint.key().endsWith(BEGUN)) {
+                continue;
+            }
             try {
                 Manifest manifest =
                         store.readManifest(FileRef.parse(checkpoint.roots().getFirst()));
@@ -165,6 +177,14 @@ final class RestoredFiles implements AutoCloseable {
                 place.clear(change.deleteUnder(prefix));
             }
         };
+    }
+
+    /** The backups that restores have begun with, and may go on with. */
+    static Set<Archive.Dated> datesBegun(Snapshot snapshot) {
+        return snapshot.scan(PREFIX).stream()
+                .filter(entry -> entry.key().endsWith(BEGUN))
+                .map(entry -> entry.as(Begun.class).date())
+                .collect(Collectors.toSet());
     }
 
     static void discardAbandoned(Catalog catalog) {

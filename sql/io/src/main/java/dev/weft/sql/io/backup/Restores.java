@@ -53,13 +53,15 @@ record Restores(
     String restore(BackupOrder.Restore order) throws IOException, InterruptedException {
         Archive.Dated date = SavedBackup.find(archive, order.date());
         try (var _ = movers.datesInUse().use(List.of(date))) {
-            return restore(order, SavedBackup.read(archive, date));
+            return restore(order, date, SavedBackup.read(archive, date));
         }
     }
 
-    private String restore(BackupOrder.Restore order, SavedBackup backup) throws InterruptedException {
+    private String restore(BackupOrder.Restore order, Archive.Dated date, SavedBackup backup)
+            throws InterruptedException {
         if (order.part().isEmpty()) {
             bringIn(
+                    date,
                     backup.listing(),
                     backup.files(),
                     backup.listing().setBacks(),
@@ -87,6 +89,7 @@ record Restores(
                 cluster.catalog().snapshot(), then, all.cluster().equals(cluster.clusterId()));
         String note = rights.get().noteOn(part);
         bringIn(
+                date,
                 listing,
                 files,
                 all.setBacks(),
@@ -105,6 +108,7 @@ record Restores(
     }
 
     private void bringIn(
+            Archive.Dated date,
             BackupListing listing,
             FileSet files,
             List<Put> setBacks,
@@ -116,7 +120,7 @@ record Restores(
         try (OpenLease open = store.openLease("weft restore");
                 var restored = new RestoredFiles(cluster.catalog(), store, open.lease(), listing.cluster(), what)) {
             try {
-                movers.patiently(job.headway, restored::resume);
+                movers.patiently(job.headway, () -> restored.resume(date));
                 Function<FileRef, Chore.Load> loadOf = file -> new Chore.Load(
                         open.lease(),
                         listing.copies()

@@ -277,7 +277,7 @@ final class DamagedBackupsTest {
     }
 
     private Backups backups() {
-        return new Backups("old", store, movers, archive, job());
+        return new Backups("old", cluster.catalog(), store, movers, archive, job());
     }
 
     private BackupJob job() {

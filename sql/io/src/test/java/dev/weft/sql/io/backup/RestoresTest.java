@@ -83,7 +83,7 @@ final class RestoresTest {
             lastFile = dir.resolve("backup").resolve(Archive.nameOf(files.getLast()));
         }
         var take = new BackupOrder.Take(1, false, false);
-        new Backups("old", store, movers.getFirst(), archive, jobOf(take)).take(take);
+        new Backups("old", catalog, store, movers.getFirst(), archive, jobOf(take)).take(take);
         catalog.update(snapshot -> Transaction.on(snapshot).delete(KEY).build());
 
         Files.move(lastFile, dir.resolve("aside"));
@@ -152,9 +152,26 @@ final class RestoresTest {
     @Test
     void noBackupOfTheEmptyClusterTakesThePlaceOfTheOneThatItBegan() {
         var take = new BackupOrder.Take(1, false, false);
-        var backups = new Backups("old", stores.getFirst(), movers.getFirst(), archive, jobOf(take));
+        var backups = new Backups("old", catalog, stores.getFirst(), movers.getFirst(), archive, jobOf(take));
 
         assertThatThrownBy(() -> backups.take(take)).hasMessageContaining("a restore is unfinished");
+    }
+
+    @Test
+    void theBackupThatItBeganDoesNotExpire() throws Exception {
+        String date = SavedBackup.read(archive, SavedBackup.find(archive, "")).time();
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).put("schema/new", "").build());
+        var take = new BackupOrder.Take(1, false, false);
+        var backups = new Backups("old", catalog, stores.getFirst(), movers.getFirst(), archive, jobOf(take));
+
+        backups.take(take);
+        assertThat(backups.expire(1)).isEqualTo("Backups expired: 0; kept: 2.");
+        assertThat(backups.list()).startsWith(date);
+
+        catalog.update(
+                snapshot -> Transaction.on(snapshot).deleteUnder("restore/").build());
+        assertThat(backups.expire(1)).isEqualTo("Backups expired: 1; kept: 1.");
     }
 
     @Test
@@ -183,7 +200,7 @@ final class RestoresTest {
                 .put(step, new SetBack(9000, 1000, List.of()))
                 .build());
         var take = new BackupOrder.Take(1, false, false);
-        new Backups("old", stores.getFirst(), movers.getFirst(), archive, jobOf(take)).take(take);
+        new Backups("old", catalog, stores.getFirst(), movers.getFirst(), archive, jobOf(take)).take(take);
         catalog.update(
                 snapshot -> Transaction.on(snapshot).delete(KEY).delete(step).build());
 

@@ -102,7 +102,7 @@ public final class Admission {
     private final Map<QueryId, OpenStatement> byId = new ConcurrentHashMap<>();
     private final Multiset<String> openByUser = HashMultiset.create();
     private final Multiset<String> bytesByUser = HashMultiset.create();
-    private final LastReplies lastReplies = new LastReplies();
+    private final LateReaders lateReaders = new LateReaders();
     private final LongAdder refusals = new LongAdder();
     private final Membership membership;
     private final Catalog catalog;
@@ -189,7 +189,7 @@ public final class Admission {
 
     /** Whether a stop would break a statement, or the client of one that has ended may not have heard so. */
     synchronized boolean hasUnfinished() {
-        return lastReplies.areDue()
+        return lateReaders.areDue()
                 || byId.values().stream().anyMatch(statement -> statement.holdsUpAStop && !statement.ended);
     }
 
@@ -309,7 +309,7 @@ public final class Admission {
 
     private synchronized void end(OpenStatement statement, QueryState outcome) {
         if (outcome == QueryState.FINISHED && statement.holdsUpAStop && !statement.closed) {
-            lastReplies.awaitReader(statement.id);
+            lateReaders.awaitReader(statement.id, statement.rowsSent);
         }
         end(statement);
     }
@@ -317,12 +317,16 @@ public final class Admission {
     /** Notes that a statement's client has been sent its last reply, or wants no more. */
     synchronized void closed(QueryId id) {
         find(id).ifPresent(statement -> statement.closed = true);
-        lastReplies.sent(id);
+        lateReaders.sent(id);
     }
 
     void heardFrom(QueryId id) {
         find(id).ifPresent(statement -> statement.silentRounds = 0);
-        lastReplies.heardFrom(id);
+    }
+
+    synchronized void replied(QueryId id, long rows) {
+        find(id).ifPresent(statement -> statement.rowsSent += rows);
+        lateReaders.replied(id, rows);
     }
 
     synchronized void cancel(QueryId id) {
@@ -386,7 +390,7 @@ public final class Admission {
             statement.ended = true;
             openByUser.remove(statement.user);
             if (statement.holdsUpAStop) {
-                lastReplies.awaitDelivery();
+                lateReaders.awaitDelivery();
             }
         }
     }
@@ -434,7 +438,7 @@ public final class Admission {
             // A leader whose witnesses are absent is as good as none.
             leaderlessRounds = OUTAGE_ROUNDS;
         }
-        lastReplies.pass(ROUND);
+        lateReaders.pass(ROUND);
         if (nextRound() % ROUNDS_A_SECOND == 0) {
             fitLanesToCluster();
         }

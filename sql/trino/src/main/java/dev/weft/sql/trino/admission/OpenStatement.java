@@ -23,6 +23,8 @@ final class OpenStatement {
     /** Whether its client has been sent the last reply, or has cancelled it. */
     boolean closed;
 
+    long rowsSent;
+
     /** Whether its client has asked for results, which is what starts a statement in Trino's protocol. */
     boolean submitted;
 

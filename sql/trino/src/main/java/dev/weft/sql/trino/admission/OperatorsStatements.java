@@ -1,7 +1,6 @@
 package dev.weft.sql.trino.admission;
 
 import dev.weft.sql.spi.syntax.Tokens;
-import dev.weft.sql.trino.internal.NamesInQueries;
 import io.trino.sql.parser.ParsingException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.Deallocate;

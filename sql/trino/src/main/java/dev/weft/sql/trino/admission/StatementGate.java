@@ -5,6 +5,7 @@ import com.google.inject.Inject;
 import dev.weft.sql.tables.audit.Audit;
 import dev.weft.sql.trino.guard.HostFilter;
 import dev.weft.sql.trino.web.FirstReplies;
+import io.trino.client.QueryData;
 import io.trino.client.QueryResults;
 import io.trino.dispatcher.QueuedStatementResource;
 import io.trino.execution.QueryIdGenerator;
@@ -123,12 +124,19 @@ public final class StatementGate implements ContainerRequestFilter, ContainerRes
                 admission.cancel(new QueryId(id));
             } else if (id != null) {
                 admission.heardFrom(new QueryId(id));
+                admission.replied(new QueryId(id), rowsIn(response));
             }
             boolean isLast = response.getEntity() instanceof QueryResults results && results.getNextUri() == null;
             if (id != null && (isLast || request.getMethod().equals("DELETE"))) {
                 admission.closed(new QueryId(id));
             }
         }
+    }
+
+    private static long rowsIn(ContainerResponseContext response) {
+        return response.getEntity() instanceof QueryResults results && results.getData() instanceof QueryData data
+                ? data.getRowsCount()
+                : 0;
     }
 
     static void turnAway(ContainerRequestContext request, Response response) throws IOException {

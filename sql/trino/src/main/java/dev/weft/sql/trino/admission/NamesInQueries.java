@@ -1,4 +1,4 @@
-package dev.weft.sql.trino.internal;
+package dev.weft.sql.trino.admission;
 
 import dev.weft.sql.tables.access.QueryNames;
 import io.trino.spi.connector.CatalogSchemaTableName;
