@@ -13,6 +13,8 @@
 
 A fixed budget for all layers was not chosen: a table beyond it could never be read again, not even to fold it. A large layer is decoded when the heap itself has room, and otherwise the statement is refused.
 
+On a heap of 512 MB, seven `DELETE`s each took a row from each of 60,000 files, in 13 to 20 s. After each, a lookup took 0.1 to 0.2 s, and 40 at once 1.2 to 1.6 s. With bcc05fe3 one such `DELETE` had let those 40 end the gateway.
+
 **What is left.** A statement still loads all layers of its table, and each round of a fold rewrites those that name its files. That needs layers which are cut by file.
 
 ## Rows
@@ -24,6 +26,16 @@ Nothing records a file's widest row. Its average misses one wide row among many,
 
 Leaving wide rows unfolded, as joins do, would have kept their deleted neighbours for ever.
 
+On a heap of 512 MB, rows of 20, 45 and 58 MB in arrays of texts were folded and joined. Single texts of 35 and 45 MB were folded, but joining their three files was refused each time, where bcc05fe3 ended the node. My guess is that Parquet's writer keeps such texts as its bounds; I did not check it.
+
 ## Reading a merge's output back
 
 A step sums a hash of each row that it copies, reads its output with the real reader, and compares. The hash goes by bits, since SQL's equality overlooks a zero's sign and a time's zone. It cannot see a fault by which the inputs were already misread.
+
+It makes a merge about a quarter slower. These are the seconds of an `optimize` that folds a few deletions, on one node of 1.5 GB and four cores of a busy machine. Old and new ran in turn, three times each, with three folds a time.
+
+| Table | bcc05fe3: median (range) | Read back |
+|---|---|---|
+| 6 million rows of four numbers | 1.27 (1.15 to 1.39) | 1.59 (1.55 to 1.68) |
+| 2 million short texts | 1.07 (0.99 to 1.23) | 1.32 (1.22 to 1.43) |
+| 150,000 vectors of 128 | 0.92 (0.87 to 1.01) | 1.22 (1.09 to 1.40) |

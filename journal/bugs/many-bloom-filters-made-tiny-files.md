@@ -13,3 +13,5 @@
 **Fix.** A table may name 64 such columns. One of an earlier release that names more gets filters for its first 64. Parquet's line in the log for each filter is gone too.
 
 **Cost.** A `CREATE TABLE` that names more is refused. The tiny files that exist stay until their table is copied.
+
+**Seen to fail.** The test fails on bcc05fe3.

@@ -13,3 +13,5 @@
 **Fix.** `SortWrites` tells the writers when their rows come from a sort, and they then guess nothing.
 
 **Cost.** None.
+
+**Seen to fail.** The test fails on bcc05fe3.

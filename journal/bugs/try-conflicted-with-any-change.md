@@ -13,3 +13,5 @@
 **Fix.** `TellConditions` judges the expression inside it. [Subqueries under `NOT` or `OR`](not-in-conflicts-with-any-change.md) are still open.
 
 **Cost.** None.
+
+**Seen to fail.** The test fails on bcc05fe3.

@@ -31,11 +31,13 @@ final class SortMemoryTest {
     /** These texts take 4 MB in their files, and a gigabyte when they are decoded. */
     @Test
     void theSearchForTheFirstRowsKeepsNoPageOfTexts() {
-        try (LocalCluster cluster = LocalCluster.of(1).start();
+        try (LocalCluster cluster = LocalCluster.of(1).memory("1536M").start();
                 Sql sql = cluster.connect()) {
             String body = "to_hex(xxhash64(to_big_endian_64(n)))";
             String rows = " FROM TABLE(sequence(1, 250000)) t(n)";
-            sql.execute("CREATE TABLE docs AS SELECT n, rpad(%s, 4000, 'a template') body".formatted(body) + rows);
+            String template =
+                    "(SELECT array_join(transform(sequence(1, 130), i -> to_hex(md5(to_big_endian_64(i)))), ' '))";
+            sql.execute("CREATE TABLE docs AS SELECT n, %s || %s body".formatted(body, template) + rows);
 
             assertThat(sql.column("SELECT n FROM docs ORDER BY body LIMIT 500"))
                     .isEqualTo(sql.column("SELECT n" + rows + " ORDER BY " + body + " LIMIT 500"));

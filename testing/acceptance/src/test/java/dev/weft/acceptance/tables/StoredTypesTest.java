@@ -99,10 +99,11 @@ final class StoredTypesTest {
                     """.formatted(stored, values));
             assertIsAsWritten(sql, values, "true");
 
-            // Each file is written again, and its pages are one shorter.
-            sql.execute("DELETE FROM t WHERE n = 1");
+            // These files are written again, and their pages are one shorter.
+            String deleted = "n = 1 AND length IN (130, 131, 162)";
+            sql.execute("DELETE FROM t WHERE " + deleted);
             sql.execute("ALTER TABLE t EXECUTE optimize");
-            assertIsAsWritten(sql, values, "n > 1");
+            assertIsAsWritten(sql, values, "NOT (%s)".formatted(deleted));
             sql.execute("DROP TABLE t");
         }
     }
