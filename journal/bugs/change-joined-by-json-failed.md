@@ -13,3 +13,5 @@
 **Fix.** `PlanMends.canFilterByKeys` refuses every type that is not orderable.
 
 **Cost.** Such a join's keys do not narrow the change's conflicts.
+
+**Seen to fail.** The same statements failed on bcc05fe3 for the tester. The script itself was not run without the fix.

@@ -13,3 +13,5 @@
 **Fix.** It copies the keys, and stops when they take 4 MB. It is charged for each page that it decodes. All searches of a node [book their memory](../memory-of-upkeep.md), and one that gets none within 2 s leaves the work to the scan.
 
 **Cost.** On such texts the search gives up earlier, and the scan reads more.
+
+**Seen to fail.** The test fails on bcc05fe3, whose node ends.
