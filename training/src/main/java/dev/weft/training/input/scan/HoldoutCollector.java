@@ -104,7 +104,7 @@ final class HoldoutCollector implements KeptCollector, HeldOutUse {
         this.task = task;
         this.target = target;
         all = new Podium(task.rows());
-        byStratum = Stream.generate(() -> new Podium(task.rowsOfEachStratum()))
+        byStratum = Stream.generate(() -> new Podium(task.ranksOfEachStratum()))
                 .limit(task.strata())
                 .toList();
         seen = new long[task.strata()];

@@ -3,6 +3,7 @@ package dev.weft.training.input.scan;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The ranks that decide a {@link SourceScan.Lowest}, of one node or of several: the lowest of all, and the lowest of each stratum.
@@ -21,7 +22,7 @@ record LowestRanks(long[] all, long[][] byStratum, long[] seen, long[] complete)
     LowestRanks plus(LowestRanks other, SourceScan.Lowest task) {
         return new LowestRanks(
                 lowest(all, other.all, task.rows()),
-                strata().mapToObj(at -> lowest(byStratum[at], other.byStratum[at], task.rowsOfEachStratum()))
+                strata().mapToObj(at -> lowest(byStratum[at], other.byStratum[at], task.ranksOfEachStratum()))
                         .toArray(long[][]::new),
                 strata().mapToLong(at -> seen[at] + other.seen[at]).toArray(),
                 strata().mapToLong(at -> Math.min(complete[at], other.complete[at]))
@@ -54,7 +55,7 @@ record LowestRanks(long[] all, long[][] byStratum, long[] seen, long[] complete)
     RankBounds candidates(SourceScan.Lowest task) {
         return new RankBounds(
                 last(all, task.rows()),
-                strata().mapToLong(at -> last(byStratum[at], task.rowsOfEachStratum()))
+                strata().mapToLong(at -> last(byStratum[at], task.ranksOfEachStratum()))
                         .toArray());
     }
 
@@ -70,20 +71,34 @@ record LowestRanks(long[] all, long[][] byStratum, long[] seen, long[] complete)
 
     /** The lowest of each stratum come first, and the lowest of the others fill the sample up. */
     RankBounds sample(SourceScan.Lowest task) {
-        RankBounds candidates = candidates(task);
-        long[] first =
-                Arrays.stream(Longs.concat(byStratum)).sorted().distinct().toArray();
+        long[] ofStrata = strata().mapToLong(at -> last(byStratum[at], task.rowsOfEachStratum()))
+                .toArray();
+        if (isUniform(task)) {
+            return new RankBounds(last(all, task.rows()), ofStrata);
+        }
+        long[] first = firstOfStrata(task).sorted().distinct().toArray();
         long[] others = Arrays.stream(all)
                 .filter(rank -> Arrays.binarySearch(first, rank) < 0)
                 .toArray();
-        return isUniform(task)
-                ? candidates
-                : new RankBounds(others[task.rows() - first.length - 1], candidates.byStratum());
+        return new RankBounds(others[task.rows() - first.length - 1], ofStrata);
+    }
+
+    private LongStream firstOfStrata(SourceScan.Lowest task) {
+        return Arrays.stream(byStratum)
+                .flatMapToLong(ranks -> Arrays.stream(ranks).limit(task.rowsOfEachStratum()));
     }
 
     /** Whether the lowest of all have enough of each stratum. */
     boolean isUniform(SourceScan.Lowest task) {
         long bound = last(all, task.rows());
-        return Arrays.stream(byStratum).flatMapToLong(Arrays::stream).allMatch(rank -> rank <= bound);
+        return firstOfStrata(task).allMatch(rank -> rank <= bound);
+    }
+
+    /** Estimates each stratum's rows from how many the {@link #sample} has. A row was drawn if it ranks below the first that was not. */
+    double[] rowsBehind(SourceScan.Lowest task, long[] drawn) {
+        long ofAll = sample(task).all();
+        long[] leftOut = candidates(task).byStratum();
+        return strata().mapToDouble(at -> drawn[at] / (0.5 + Math.max(ofAll, leftOut[at]) * 0x1p-64))
+                .toArray();
     }
 }

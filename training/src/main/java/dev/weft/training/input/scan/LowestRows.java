@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  * @param weights for how many rows one of each stratum stands, with a mean of 1. There are none if the sample is uniform
  */
 public record LowestRows(List<FileRef> files, List<Double> weights) {
-    static LowestRows weighted(List<FileRef> files, long[] seen, long[] drawn) {
-        double share = (double) Arrays.stream(drawn).sum() / Arrays.stream(seen).sum();
+    static LowestRows weighted(List<FileRef> files, double[] seen, long[] drawn) {
+        double share = Arrays.stream(drawn).sum() / Arrays.stream(seen).sum();
         return new LowestRows(
                 files,
                 IntStream.range(0, seen.length)

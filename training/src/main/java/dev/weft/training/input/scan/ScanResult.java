@@ -220,8 +220,8 @@ public final class ScanResult implements AutoCloseable {
                 : LowestRows.weighted(
                         files,
                         task instanceof SourceScan.Hold hold && hold.byId()
-                                ? request.bounds().rowsBehind(drawn)
-                                : ranks.seen(),
+                                ? ranks.rowsBehind(task, drawn)
+                                : Arrays.stream(ranks.seen()).asDoubleStream().toArray(),
                         drawn);
     }
 

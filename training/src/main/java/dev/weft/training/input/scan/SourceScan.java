@@ -290,6 +290,11 @@ public record SourceScan(String id, String gateway, Task task) {
         default int rowsOfEachStratum() {
             return strata() == 1 ? 0 : rows() / 4 / strata();
         }
+
+        /** One more rank is kept of each, since only the first that is left out tells without bias for how many rows the others stand. */
+        default int ranksOfEachStratum() {
+            return rowsOfEachStratum() == 0 ? 0 : rowsOfEachStratum() + 1;
+        }
     }
 
     /**
