@@ -14,7 +14,7 @@ A folder's pin is its files, with their sizes and times, and its columns. A list
 
 **A file can be replaced under its name.** A check before the scan leaves a gap, and workers would need two more requests for each split. So the gateway lists the folder once *after* each scan, and the scan counts only if nothing has changed.
 Only the partitions that it read are compared, or else deleting last year's would fail a job on last month's. Times may be kept to the second, so [a file on S3 is also held to its ETag, and a listing waits for any other fresh one](bugs/file-replaced-within-its-second-was-read.md).
-A file on a mount is [held to its time of change](replaced-files.md). The replacement of an Iceberg file, which the format forbids, is not noticed.
+A file on a mount is [held to its time of change](replaced-files.md). So is [each file of an Iceberg snapshot](bugs/replaced-iceberg-file-went-unnoticed.md).
 
 **What would have been missed.** Scoring analyses a model's query for the types that a `TRANSFORM` expects, and for its time zone. That would have made every prediction depend on the store, and on a table that may be gone. The pins' file therefore has the query's columns.
 

@@ -211,6 +211,30 @@ final class AttachedSourcesTest {
         assertThat(sql.longValue("SELECT sum(id) FROM mount.main.t")).isEqualTo(400 * 401 / 2);
     }
 
+    @Test
+    void aJobNoticesThatAFileOfItsSnapshotIsReplaced() throws IOException {
+        Path mount = Files.createDirectories(dir.resolve("glacier"));
+        sql.execute("CREATE CATALOG glacier USING iceberg WITH (location = '%s')".formatted(mount));
+        for (String table : List.of("ice.main.synced", "glacier.main.synced")) {
+            sql.execute("CREATE TABLE %s AS %s".formatted(table, ROWS.formatted(1, 400)));
+            sql.execute("DROP MODEL IF EXISTS synced");
+            create("synced", table);
+            sql.run("TRAIN MODEL synced TO VERSION 2");
+            var address = (String) sql.value("SELECT max(\"$path\") FROM " + table);
+            sql.execute("INSERT INTO %s %s".formatted(table, ROWS.formatted(401, 500)));
+            String batch = "SELECT * FROM TABLE(training_batch('synced', 1))";
+            assertThat(sql.rows(batch)).hasSize(32);
+
+            Path file = address.startsWith("s3://lake/")
+                    ? s3.bucket().resolve(address.substring("s3://lake/".length()))
+                    : Path.of(URI.create(address));
+            Files.setLastModifiedTime(Files.write(file, Files.readAllBytes(file)), FileTime.fromMillis(0));
+            assertThatThrownBy(() -> sql.run(batch))
+                    .hasMessageContainingAll(file.getFileName().toString(), "has been changed");
+            sql.run("TRAIN MODEL synced TO VERSION 4");
+        }
+    }
+
     private static void create(String model, String table) {
         sql.run("""
                 CREATE MODEL %s TRANSFORM (*, site * 2 AS twice) WITH (label = 'late', id = 'id', holdout = 0.2, batch_size = 32, hidden = ARRAY[8])

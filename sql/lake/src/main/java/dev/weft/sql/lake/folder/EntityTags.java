@@ -3,6 +3,7 @@ package dev.weft.sql.lake.folder;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.FileIterator;
 import io.trino.filesystem.Location;
+import io.trino.filesystem.TrinoFileSystem;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
@@ -114,11 +115,12 @@ public final class EntityTags implements ExecutionInterceptor {
     }
 
     /** Like {@link StoreReads#anyFile}, but the files have their tags. */
-    static boolean anyFile(LakeFolder lake, Location folder, BiPredicate<String, FileEntry> test) throws IOException {
+    public static boolean anyFile(TrinoFileSystem files, Location folder, BiPredicate<String, FileEntry> test)
+            throws IOException {
         Map<String, String> tags = new HashMap<>();
         return ScopedValue.where(LISTED, tags)
                 .call(() -> StoreReads.anyFile(
-                        lake.files(),
+                        files,
                         folder,
                         (path, file) -> test.test(
                                 path,

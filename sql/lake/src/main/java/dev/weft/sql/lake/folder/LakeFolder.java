@@ -206,7 +206,7 @@ public final class LakeFolder implements AutoCloseable {
 
     /** Whether any file below a folder passes a test, which is given its path from there. The listing stops at the first. */
     public boolean anyFile(Location folder, BiPredicate<String, FileEntry> test) {
-        return reach(() -> EntityTags.anyFile(this, folder, test));
+        return reach(() -> EntityTags.anyFile(files, folder, test));
     }
 
     /**

@@ -47,7 +47,7 @@ public final class StoreReads {
     }
 
     /** Whether a failure of {@link #reach} says that the keys or the user may not do that. */
-    static boolean isRefusal(TrinoException failure) {
+    public static boolean isRefusal(TrinoException failure) {
         return failure.getCause() instanceof AccessDeniedException;
     }
 

@@ -192,7 +192,7 @@ public final class IcebergFactory implements ConnectorFactory {
         public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
             return PinnedSnapshots.over(
                     KeptForOthers.explained(service.guard(base.getMetadata(session, transaction))),
-                    service::currentVersion);
+                    service::snapshotFiles);
         }
 
         @Override
@@ -225,7 +225,7 @@ public final class IcebergFactory implements ConnectorFactory {
             return PinnedSnapshots.over(
                     Objects.requireNonNull(open.get(transaction), "The statement has ended")
                             .guard(base.getMetadata(session, transaction)),
-                    (_, name) -> tables.currentVersion(name));
+                    (_, name) -> new SnapshotFiles(tables.currentVersion(name), folder.files()));
         }
 
         @Override

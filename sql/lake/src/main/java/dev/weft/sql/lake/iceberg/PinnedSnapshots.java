@@ -2,6 +2,7 @@ package dev.weft.sql.lake.iceberg;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
+import dev.weft.sql.lake.folder.PinnedFile;
 import dev.weft.sql.spi.Overlay;
 import dev.weft.sql.spi.query.AttachedPins;
 import io.airlift.slice.Slice;
@@ -18,23 +19,29 @@ import io.trino.spi.connector.PointerType;
 import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.BigintType;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
-import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a model's query each table at its pinned snapshot, and with the columns that it had then. */
-record PinnedSnapshots(ConnectorMetadata present, BiFunction<ConnectorSession, SchemaTableName, TableMetadata> versions)
+record PinnedSnapshots(ConnectorMetadata present, BiFunction<ConnectorSession, SchemaTableName, SnapshotFiles> versions)
         implements ConnectorMetadata {
     /**
      * A table at one moment. The snapshot's own schema will not do, since columns change without a new snapshot.
      *
      * @param snapshot empty if nothing was ever written to the table
+     * @param files of the snapshot. Earlier releases pinned none
      */
-    record Pin(OptionalLong snapshot, String schema, Optional<String> nameMapping, long rows)
+    record Pin(
+            OptionalLong snapshot,
+            String schema,
+            Optional<String> nameMapping,
+            long rows,
+            Optional<List<PinnedFile>> files)
             implements AttachedPins.Pin {
         @Override
         public long version() {
@@ -44,7 +51,7 @@ record PinnedSnapshots(ConnectorMetadata present, BiFunction<ConnectorSession, S
 
     /** @param versions gives a table's current one */
     static ConnectorMetadata over(
-            ConnectorMetadata present, BiFunction<ConnectorSession, SchemaTableName, TableMetadata> versions) {
+            ConnectorMetadata present, BiFunction<ConnectorSession, SchemaTableName, SnapshotFiles> versions) {
         return Overlay.of(ConnectorMetadata.class, present, new PinnedSnapshots(present, versions));
     }
 
@@ -66,12 +73,19 @@ record PinnedSnapshots(ConnectorMetadata present, BiFunction<ConnectorSession, S
                 name,
                 end.map(PinnedSnapshots::textOf).orElse(""),
                 Pin.class,
-                () -> pinOf(session, find(session, name, end).orElseThrow()));
+                () -> pinOf(session, name, find(session, name, end).orElseThrow()));
         if (pin.snapshot().isPresent() && !hasSnapshot(session, name, pin.version())) {
             throw pins.broken(name, "its snapshot %d has expired, or the table was replaced".formatted(pin.version()));
         }
         pins.identify(
-                name, () -> Strings.nullToEmpty(versions.apply(session, name).uuid()));
+                name,
+                () -> Strings.nullToEmpty(versions.apply(session, name).table().uuid()));
+        pin.files().ifPresent(files -> {
+            SnapshotFiles stored = versions.apply(session, name);
+            pins.checkAfterwards(() -> stored.firstChanged(files).ifPresent(file -> {
+                throw pins.broken(name, "its file %s has been changed".formatted(file));
+            }));
+        });
         return at(pin, latest);
     }
 
@@ -99,12 +113,15 @@ record PinnedSnapshots(ConnectorMetadata present, BiFunction<ConnectorSession, S
         }
     }
 
-    private Pin pinOf(ConnectorSession session, IcebergTableHandle table) {
+    private Pin pinOf(ConnectorSession session, SchemaTableName name, IcebergTableHandle table) {
         long rows = present.getInfo(session, table)
                 .flatMap(info -> ((IcebergInputInfo) info).totalRecords())
                 .map(Longs::tryParse)
                 .orElse(0L);
-        return new Pin(table.getSnapshotId(), table.getTableSchemaJson(), table.getNameMappingJson(), rows);
+        Optional<List<PinnedFile>> files = table.getSnapshotId().stream()
+                .mapToObj(snapshot -> versions.apply(session, name).pin(snapshot))
+                .findFirst();
+        return new Pin(table.getSnapshotId(), table.getTableSchemaJson(), table.getNameMappingJson(), rows, files);
     }
 
     private static String textOf(ConnectorTableVersion version) {

@@ -178,7 +178,16 @@ final class ServedTables extends AbstractConfigurationAwareModule {
         return TableCensus.take(() -> ListedTable.all(() -> catalogs.get().create(session.getIdentity()), session));
     }
 
-    TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
+    SnapshotFiles snapshotFiles(ConnectorSession session, SchemaTableName name) {
+        try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
+            BaseTable table = catalogs.get().create(session.getIdentity()).loadTable(session, name);
+            return new SnapshotFiles(
+                    table.operations().current(),
+                    files(session, Optional.of(IcebergTableCredentials.forFileIO(table.io()))));
+        }
+    }
+
+    private TableMetadata currentVersion(ConnectorSession session, SchemaTableName table) {
         try (var _ = new ThreadContextClassLoader(getClass().getClassLoader())) {
             return catalogs.get()
                     .create(session.getIdentity())

@@ -1,13 +1,12 @@
 package dev.weft.sql.lake.parquet;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import dev.weft.cluster.base.Json;
 import dev.weft.sql.io.load.parquet.ForeignParquet;
-import dev.weft.sql.lake.folder.ChangeTags;
 import dev.weft.sql.lake.folder.EntityTags;
 import dev.weft.sql.lake.folder.Footers;
 import dev.weft.sql.lake.folder.LakeFolder;
+import dev.weft.sql.lake.folder.PinnedFile;
 import dev.weft.sql.spi.query.AttachedPins;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The files and the columns that a folder of Parquet had at one moment. Another program can replace a file under its name, so a scan
@@ -29,27 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 record PinnedFolder(List<PinnedFile> files, List<Column> columns, long rows) implements AttachedPins.Pin {
     private static final int FOOTERS_MAX = 8;
-
-    /** A file, by its path from the table's folder. */
-    record PinnedFile(
-            String path,
-            long length,
-            long modifiedMillis,
-            @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> tag) {
-        static PinnedFile of(String path, FileEntry entry) {
-            return new PinnedFile(path, entry.length(), entry.lastModified().toEpochMilli(), EntityTags.of(entry));
-        }
-
-        boolean isStill(@Nullable FileEntry entry) {
-            return entry != null
-                    && entry.length() == length
-                    && entry.lastModified().toEpochMilli() == modifiedMillis
-                    && (tag.isEmpty()
-                            || EntityTags.of(entry)
-                                    .filter(now -> ChangeTags.match(tag.get(), now))
-                                    .isPresent());
-        }
-    }
 
     static PinnedFolder of(LakeFolder folder, SortedMap<String, FileEntry> listed, List<Column> columns) {
         return new PinnedFolder(

@@ -8,7 +8,7 @@ import dev.weft.sql.lake.UnheardCatalog;
 import dev.weft.sql.lake.folder.ChangeTags;
 import dev.weft.sql.lake.folder.EntityTags;
 import dev.weft.sql.lake.folder.LakeFolder;
-import dev.weft.sql.lake.parquet.PinnedFolder.PinnedFile;
+import dev.weft.sql.lake.folder.PinnedFile;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
 import java.io.IOException;
