@@ -113,7 +113,7 @@ The rest ran on three nodes, with 2.4 million shipments and twice as many readin
 | A node killed early in a `REFIT`, and then the leader in a weighted scan | The quiet run's fingerprint and held-out loss |
 | A node killed late in a `REFIT` | It failed, since a block had one live holder, and changed nothing |
 | A refit that negates a feature | Not published |
-| The same tables as a folder of Parquet files | The jobs and refits ran, but a folder has no count of rows, so it is never drawn first. Its model then has other bits than its stored copy's, with or without weights. The guarantees now say so |
+| The same tables as a folder of Parquet files | The jobs and refits ran, but a folder has no count of rows, so it is never drawn first. Its model then has other bits than its stored copy's, with or without weights. [That was mended later](counting-attached-tables.md) |
 
 ## Wrong guesses
 

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -74,6 +78,39 @@ final class StagedSourcesTest {
     void anySourceGivesTheSameBatches(String model) {
         var expected = CompletableFuture.supplyAsync(() -> trained(whole, model));
         assertThat(trained(staged, model)).as(model).isEqualTo(expected.join());
+    }
+
+    /** The condition rules out half of the files, and the deleted rows would double the sample's stride. */
+    @Test
+    void attachedTablesGiveTheBitsOfTheirStoredCopies(@TempDir Path lake) throws IOException {
+        try (Sql sql = staged.connect()) {
+            for (String kind : List.of("iceberg", "parquet")) {
+                sql.execute("CREATE CATALOG %1$s USING %1$s WITH (location = '%2$s')"
+                        .formatted(kind, Files.createDirectory(lake.resolve(kind))));
+            }
+            sql.execute("""
+                    CREATE TABLE iceberg.main.parcels WITH (partitioning = ARRAY['part']) AS
+                    SELECT id, sin(id) AS x, sin(id) > 0.1 AS late, id % 2 AS part FROM UNNEST(sequence(1, 9000)) t(id)""");
+            sql.execute("DELETE FROM iceberg.main.parcels WHERE id % 3 = 0");
+            sql.execute("CREATE TABLE iceberg.main.heats AS SELECT id, cos(id) AS t FROM iceberg.main.parcels");
+            for (String schema : List.of("main", "parquet.main")) {
+                for (String table : List.of("parcels", "heats")) {
+                    sql.execute("CREATE TABLE %s.%s AS TABLE iceberg.main.%2$s".formatted(schema, table));
+                }
+            }
+            String model =
+                    ", id = 'id', holdout = 0.2) AS SELECT id, x, t, late FROM %1$s.parcels JOIN %1$s.heats USING (id) WHERE part = 1";
+            List<Object> stored = trained(staged, model.formatted("main"));
+            assertThat(stored.toString()).contains("estimated from a sample");
+            for (String kind : List.of("iceberg", "parquet")) {
+                assertThat(trained(staged, model.formatted(kind + ".main")))
+                        .as(kind)
+                        .isEqualTo(stored);
+            }
+            sql.execute("DROP MODEL m");
+            sql.execute("DROP CATALOG iceberg");
+            sql.execute("DROP CATALOG parquet");
+        }
     }
 
     @Test

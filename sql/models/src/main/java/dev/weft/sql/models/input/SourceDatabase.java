@@ -106,8 +106,7 @@ final class SourceDatabase implements SourceEngine {
 
     @Override
     public long rowsBeforeJoins(FrozenQuery source, SourceScan.Task task) {
-        return StagePlanner.rowsBeforeJoins(
-                scans.outline(source, task), task.wantedRows().orElseThrow());
+        return scans.rowsBeforeJoins(source, task);
     }
 
     @Override

@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import dev.weft.sql.spi.query.FileShare;
 import dev.weft.sql.spi.query.Staging;
 import dev.weft.training.encoding.SourceColumn;
+import dev.weft.training.input.FeedException;
 import dev.weft.training.input.SourceWay;
+import dev.weft.training.input.SuspectFailure;
 import dev.weft.training.input.scan.SourceCut;
 import dev.weft.training.input.scan.SourcePart;
 import dev.weft.training.input.scan.SourceScan;
@@ -86,6 +88,34 @@ final class SourceScans {
         });
         whileRunning(step, () -> queries.plan(source, query(step, source.query().sql()), looking));
         return requireNonNull(found.get());
+    }
+
+    /** Attached tables are counted, so that they lead to the same decisions as their stored copies. */
+    long rowsBeforeJoins(FrozenQuery source, SourceScan.Task task) {
+        Staging.Outline outline = outline(source, task);
+        Map<Integer, Double> counted = new HashMap<>();
+        return StagePlanner.rowsBeforeJoins(outline, task.wantedRows().orElseThrow(), number -> {
+            Staging.Branch branch = outline.branches().get(number);
+            return branch.divisible() || source.attached().isEmpty()
+                    ? branch.tableRows()
+                    : counted.computeIfAbsent(number, _ -> count(source, task, number, branch));
+        });
+    }
+
+    private double count(FrozenQuery source, SourceScan.Task task, int number, Staging.Branch branch) {
+        try {
+            return run(
+                            source,
+                            new ScanStep(new SourceScan(UUID.randomUUID().toString(), "", task), List.of()),
+                            source.query().sql(),
+                            new FileShare(List.of(), 0, 1, 1),
+                            Optional.of(new PlanCut(task, _ -> new Staging.Count(number))))
+                    .getOrDefault("", 0L);
+        } catch (FeedException | SuspectFailure e) {
+            // A damaged file fails only the sources that read it, and its table can have no stored copy.
+            LOG.warn("The rows of %s are estimated, since they cannot be counted: %s", branch.tables(), e.getMessage());
+            return branch.tableRows();
+        }
     }
 
     Map<String, Long> stage(

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -41,21 +42,20 @@ record StagePlanner(Outline outline, double heldBytes, double heldBytesMax, int 
     /** Tests set this, to have stages with so many buckets wherever they can be had, or none at all with 0. */
     static final int FIXED_BUCKETS = Integer.getInteger("weft.stage-buckets", -1);
 
-    /** The rows of the id's table, if choosing among them first would spare a large join or grouping. It goes by no bytes, since it decides a model's bits. */
-    static long rowsBeforeJoins(Outline outline, WantedRows wanted) {
+    /**
+     * The rows of the id's table, if choosing among them first would spare a large join or grouping. It goes by no bytes, since it decides a model's bits.
+     *
+     * @param tableRows of a branch, exactly
+     */
+    static long rowsBeforeJoins(Outline outline, WantedRows wanted, IntToDoubleFunction tableRows) {
         return (long) outline.choices().stream()
                 .filter(choice -> wanted.canBeChosenBy(knownTo(choice, wanted)))
                 .filter(choice -> choice.grouped()
                         || outline.links().stream()
                                 .anyMatch(link -> link.from() == choice.branch()
-                                        && ROWS_OF_A_PARTNER
-                                                        * outline.branches()
-                                                                .get(link.to())
-                                                                .tableRows()
-                                                >= outline.branches()
-                                                        .get(link.from())
-                                                        .tableRows()))
-                .mapToDouble(choice -> outline.branches().get(choice.branch()).tableRows())
+                                        && ROWS_OF_A_PARTNER * tableRows.applyAsDouble(link.to())
+                                                >= tableRows.applyAsDouble(link.from())))
+                .mapToDouble(choice -> tableRows.applyAsDouble(choice.branch()))
                 .min()
                 .orElse(0);
     }

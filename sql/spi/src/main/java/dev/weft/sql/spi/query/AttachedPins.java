@@ -4,6 +4,7 @@ import dev.weft.cluster.base.Json;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.CatalogSchemaTableName;
+import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class AttachedPins {
     private final Map<String, Map<String, String>> used = new ConcurrentHashMap<>();
     private final Map<String, Pin> tables = new ConcurrentHashMap<>();
     private final Map<CatalogSchemaTableName, String> marks = new ConcurrentHashMap<>();
+    private final Map<CatalogSchemaTableName, ConnectorTableHandle> lookedUp = new ConcurrentHashMap<>();
     private final List<Runnable> checks = new CopyOnWriteArrayList<>();
 
     public AttachedPins(InternalQuery query) {
@@ -64,6 +66,16 @@ public final class AttachedPins {
     /** What {@link OfCatalog#identify} was told of a table or a view, or an empty text. */
     public String markOf(CatalogSchemaTableName name) {
         return marks.getOrDefault(name, "");
+    }
+
+    /** About how many rows an attached table has, whatever the query's conditions. */
+    public Optional<Long> rowsOf(CatalogSchemaTableName name) {
+        return Optional.ofNullable(tables.get(name.toString())).map(Pin::rows);
+    }
+
+    /** An attached table as the query has looked it up, before any condition was applied. */
+    public Optional<ConnectorTableHandle> whole(CatalogSchemaTableName name) {
+        return Optional.ofNullable(lookedUp.get(name));
     }
 
     /** Throws if the query, which has ended, may have read something else than was pinned. */
@@ -113,6 +125,11 @@ public final class AttachedPins {
             if (given.isEmpty()) {
                 marks.computeIfAbsent(new CatalogSchemaTableName(catalog, name), _ -> mark.get());
             }
+        }
+
+        /** Notes a table for {@link #whole}. */
+        public void found(SchemaTableName name, ConnectorTableHandle table) {
+            lookedUp.put(new CatalogSchemaTableName(catalog, name), table);
         }
 
         /** Whether an earlier analysis has pinned the table. */

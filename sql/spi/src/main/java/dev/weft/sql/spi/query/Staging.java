@@ -29,7 +29,7 @@ public interface Staging {
     /**
      * @param divisible whether its tables are all stored ones, which can be read by {@link FileShare}
      * @param bytes the values that it reads
-     * @param tableRows of its tables as a whole, which no merging of files changes
+     * @param tableRows of its tables as a whole, which no merging of files changes. Those of attached tables are estimated, but can be {@linkplain Count counted}
      */
     record Branch(List<String> tables, boolean divisible, List<Type> types, double bytes, double tableRows) {}
 
@@ -63,6 +63,9 @@ public interface Staging {
             List<Integer> linksFrom,
             ConnectorTableFunctionHandle function)
             implements Step {}
+
+    /** Has the topmost function give one row, of an empty text and the exact number of rows in a branch's tables as a whole. */
+    record Count(int branch) implements Step {}
 
     /** Puts functions without arguments in the place of some branches. */
     record Read(Map<Integer, ConnectorTableFunctionHandle> functions) implements Step {}

@@ -32,7 +32,9 @@ record PinnedMetadata(ConnectorMetadata present, AttachedPins.OfCatalog pins) im
             Optional<ConnectorTableVersion> start,
             Optional<ConnectorTableVersion> end) {
         ConnectorTableHandle table = present.getTableHandle(session, name, start, end);
-        if (table == null && pins.expects(name)) {
+        if (table != null) {
+            pins.found(name, table);
+        } else if (pins.expects(name)) {
             throw pins.broken(name, "it has been dropped or moved");
         }
         return table;

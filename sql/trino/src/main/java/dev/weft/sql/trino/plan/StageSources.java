@@ -1,16 +1,21 @@
 package dev.weft.sql.trino.plan;
 
+import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.sql.planner.optimizations.PlanNodeSearcher.searchFrom;
 import static io.trino.sql.planner.plan.JoinNode.DistributionType.PARTITIONED;
 import static io.trino.sql.planner.plan.JoinNode.DistributionType.REPLICATED;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.inject.Inject;
+import dev.weft.sql.spi.query.AttachedPins;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.query.Staging;
 import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
+import dev.weft.sql.trino.mend.PlanNodes;
 import dev.weft.sql.trino.plan.KeyTracer.Spot;
+import io.airlift.slice.Slices;
 import io.trino.SystemSessionProperties;
 import io.trino.cost.CachingStatsProvider;
 import io.trino.cost.StatsCalculator;
@@ -19,17 +24,20 @@ import io.trino.metadata.Metadata;
 import io.trino.metadata.TableFunctionHandle;
 import io.trino.metadata.TableHandle;
 import io.trino.operator.scalar.TryFunction;
+import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.function.OperatorType;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.type.FunctionType;
 import io.trino.sql.PlannerContext;
 import io.trino.sql.ir.Call;
+import io.trino.sql.ir.Constant;
 import io.trino.sql.ir.Expression;
 import io.trino.sql.ir.IrExpressions;
 import io.trino.sql.ir.IrUtils;
 import io.trino.sql.ir.Lambda;
 import io.trino.sql.planner.BuiltinFunctionCallBuilder;
+import io.trino.sql.planner.PlanNodeIdAllocator;
 import io.trino.sql.planner.Symbol;
 import io.trino.sql.planner.iterative.rule.LambdaCaptureDesugaringRewriter;
 import io.trino.sql.planner.optimizations.PlanOptimizer;
@@ -40,6 +48,8 @@ import io.trino.sql.planner.plan.PlanNodeId;
 import io.trino.sql.planner.plan.ProjectNode;
 import io.trino.sql.planner.plan.TableFunctionProcessorNode;
 import io.trino.sql.planner.plan.TableScanNode;
+import io.trino.sql.planner.plan.UnionNode;
+import io.trino.sql.planner.plan.ValuesNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +104,7 @@ public record StageSources(OpenScopes scopes, PlannerContext planner, StatsCalcu
                     source, choosing, key -> !IrExpressions.mayFail(planner, key) || !(hides || failsOnPurpose(key)));
             return switch (staging.stepFor(described(outline))) {
                 case Staging.Write write -> write(write, outline);
+                case Staging.Count(int branch) -> count(scansIn(outline.branches.get(branch)));
                 case Staging.Read(var functions) -> {
                     Map<PlanNodeId, ConnectorTableFunctionHandle> byNode = new HashMap<>();
                     functions.forEach((branch, handle) ->
@@ -159,7 +170,64 @@ public record StageSources(OpenScopes scopes, PlannerContext planner, StatsCalcu
                             .sum());
         }
 
+        private AttachedPins pins() {
+            return context.session().getTraceToken().flatMap(scopes::pinsOf).orElseThrow();
+        }
+
+        private CatalogSchemaTableName nameOf(TableScanNode scan) {
+            return metadata.getTableName(context.session(), scan.getTable());
+        }
+
+        private PlanNode count(List<TableScanNode> scans) {
+            PlanNodeIdAllocator ids = context.idAllocator();
+            var nodes = new PlanNodes(ids);
+            List<PlanNode> rows = new ArrayList<>(List.of(new ValuesNode(ids.getNextId(), 0)));
+            double known = 0;
+            for (TableScanNode scan : scans) {
+                Optional<TableHandle> attached = pins().whole(nameOf(scan)).map(scan.getTable()::withConnectorHandle);
+                if (attached.isPresent()) {
+                    rows.add(new TableScanNode(
+                            ids.getNextId(),
+                            attached.get(),
+                            List.of(),
+                            Map.of(),
+                            TupleDomain.all(),
+                            Optional.empty(),
+                            false,
+                            Optional.empty()));
+                } else if (Double.isFinite(tableRows(scan))) {
+                    known += tableRows(scan);
+                }
+            }
+            Symbol one = context.symbolAllocator().newSymbol("one", BIGINT);
+            Symbol counted = context.symbolAllocator().newSymbol("counted", BIGINT);
+            PlanNode total = nodes.grouped(
+                    nodes.with(
+                            new UnionNode(ids.getNextId(), rows, ImmutableListMultimap.of(), List.of()),
+                            one,
+                            new Constant(BIGINT, 1L)),
+                    List.of(),
+                    Map.of(counted, PlanNodes.call(metadata, "count", one)));
+            List<Symbol> outputs = function.getProperOutputs();
+            Expression sum = IrExpressions.call(
+                    metadata.resolveOperator(OperatorType.ADD, List.of(BIGINT, BIGINT)),
+                    counted.toSymbolReference(),
+                    new Constant(BIGINT, (long) known));
+            return new ProjectNode(
+                    function.getId(),
+                    total,
+                    Assignments.of(
+                            outputs.getFirst(),
+                            new Constant(outputs.getFirst().type(), Slices.EMPTY_SLICE),
+                            outputs.getLast(),
+                            sum));
+        }
+
         private double tableRows(TableScanNode scan) {
+            Optional<Long> pinned = pins().rowsOf(nameOf(scan)).filter(rows -> rows > 0);
+            if (pinned.isPresent()) {
+                return pinned.get();
+            }
             TableHandle table = scan.getTable().connectorHandle() instanceof ScanHandle stored
                     ? scan.getTable().withConnectorHandle(stored.where(TupleDomain.all()))
                     : scan.getTable();
