@@ -202,6 +202,23 @@ final class UpgradeTest {
             assertThat(sql.rows("ALTER MODEL %s REFIT".formatted(model)).toString())
                     .contains("holdout: split anew");
         }
+
+        String columns = "AS SELECT with_timezone(CAST(d AS timestamp), 'UTC') AS t, x, y FROM week ";
+        importZoned(cluster, sql, "plain", "UTC", columns + "JOIN (SELECT DISTINCT d FROM week WHERE x < 9) USING (d)");
+        sql.execute("TRAIN MODEL plain FOR 1 ITERATIONS");
+        List<String> choices = List.of(
+                "JOIN (SELECT DISTINCT d FROM week WHERE rtrim(CAST(CAST(d AS varchar) AS char(12)), '1') <> '') USING (d)",
+                "WHERE hour(date_trunc('day', with_timezone(CAST(d AS timestamp), 'America/Havana'))) = 0",
+                "JOIN (SELECT min(y) AS least FROM week) ON x > least");
+        for (int number = 0; number < choices.size(); number++) {
+            String model = "choosing" + number;
+            importZoned(cluster, sql, model, "UTC", columns + choices.get(number));
+            assertThatThrownBy(() -> sql.execute("TRAIN MODEL %s FOR 1 ITERATIONS".formatted(model)))
+                    .as(choices.get(number))
+                    .hasMessageContainingAll("other rows since the upgrade", "REFIT");
+        }
+        assertThat(sql.rows("ALTER MODEL choosing0 REFIT").toString()).contains("may be split anew by the upgrade");
+        sql.execute("TRAIN MODEL choosing0 FOR 1 ITERATIONS");
     }
 
     private static void importZoned(LocalCluster cluster, Sql sql, String model, String zone, String input) {

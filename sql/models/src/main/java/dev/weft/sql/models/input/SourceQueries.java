@@ -95,6 +95,11 @@ final class SourceQueries {
                 .toList();
     }
 
+    boolean mayHaveOtherRows(FrozenQuery source, int format) {
+        return translated(
+                () -> engine().mayHaveOtherRows(statement(source, source.query().sql()), format));
+    }
+
     /** The positions of the columns whose values a release of that format computed otherwise. */
     List<Integer> withChangedValues(FrozenQuery source, int format) {
         return translated(() ->

@@ -14,6 +14,7 @@ import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.LostSource;
 import dev.weft.training.input.SuspectFailure;
+import dev.weft.training.model.ModelDefinition;
 import dev.weft.training.source.FrozenQuery;
 import dev.weft.training.source.TypeChange;
 import dev.weft.training.version.TrainingRecipe;
@@ -75,7 +76,35 @@ final class TypeChanges {
         return Stream.concat(
                         ofColumns(before, paired(oldTypes, columns)).stream(),
                         ofUpgrade(oldTypes.isEmpty() ? SourceQueries.types(columns) : oldTypes, columns).stream())
-                .reduce(TypeChange::and);
+                .reduce(TypeChange::and)
+                .or(this::ofRowsInUpgrade);
+    }
+
+    /** Unless an id decides the sides, a row that an upgrade has paired, summed or judged otherwise may change them. */
+    private Optional<TypeChange> ofRowsInUpgrade() {
+        ModelDefinition definition = last.model().definition();
+        boolean sidesGoByValues = definition.markedSource().isPresent()
+                || (encoding.holdout().isPresent() && encoding.id().isEmpty());
+        if (last.source().isOfThisRelease() || !sidesGoByValues) {
+            return Optional.empty();
+        }
+        return Optional.of(TypeChange.OF_ROWS).filter(_ -> mayHaveOtherRows(definition));
+    }
+
+    /** A refit may bring a query that the old TRANSFORM and the holdout's condition no longer suit. */
+    private boolean mayHaveOtherRows(ModelDefinition definition) {
+        int format = last.source().format();
+        if (today.query().sql().equals(definition.source().sql())) {
+            try {
+                return queries.mayHaveOtherRows(
+                        today.running(today.query()
+                                .withSql(definition.trainingSource().sql())),
+                        format);
+            } catch (FeedException _) {
+                // The query's columns have changed.
+            }
+        }
+        return queries.mayHaveOtherRows(today, format);
     }
 
     /** A version of an earlier release may have been trained on values that some casts and functions no longer give, in its query or in its TRANSFORM. */

@@ -106,7 +106,10 @@ record ChangingStatements(
             Encoding old = seen.encoding(store);
             EncodingOptions encodingOptions = redefined.apply(seen).options().encoding();
             boolean trained = Versions.latest(change.snapshot(), seen).isPresent();
-            List<String> retyped = trained ? alteredByTypes(change.snapshot(), seen, frozen.running(query)) : List.of();
+            List<String> ofUpgrade = new ArrayList<>();
+            List<String> retyped = trained
+                    ? alteredByTypes(change.snapshot(), seen, frozen.running(query), ofUpgrade::add)
+                    : List.of();
             Optional<SourceQuery> marked = redefined.apply(seen).definition().markedSource();
             Feeds.Fitted fitted = fit(
                     frozen,
@@ -136,6 +139,7 @@ record ChangingStatements(
             List<String> changes = new ArrayList<>(inWords(merged.changes()));
             changes.addAll(unlisted(old, merged, ofQuery));
             changes.addAll(DefinitionChanges.ofOptions(seen.definition(), definition));
+            changes.addAll(ofUpgrade);
             Encoding encoding = trained
                     ? keepingSides(old, merged.encoding(), rederived.orElse(Set.of()), doubtful, frozen, changes::add)
                     : fitted.encoding()
@@ -217,11 +221,13 @@ record ChangingStatements(
     }
 
     /** The columns that new types in the query, or an upgrade, give other values. No type may do so to an id. */
-    private List<String> alteredByTypes(Snapshot snapshot, Model model, FrozenQuery query) {
+    private List<String> alteredByTypes(Snapshot snapshot, Model model, FrozenQuery query, Consumer<String> notes) {
         TrainingRecipe last = Versions.recipeOf(
                 snapshot, model, Versions.latest(snapshot, model).orElseThrow());
         Optional<TypeChange> change = sources.feeds().typeChangeSince(last, query);
-        if (change.filter(TypeChange::movesRows).isPresent()
+        if (change.equals(Optional.of(TypeChange.OF_ROWS))) {
+            notes.accept("holdout: may be split anew by the upgrade, so its loss may look too good");
+        } else if (change.filter(TypeChange::movesRows).isPresent()
                 && model.options().encoding().id().isPresent()) {
             throw ModelException.invalid("%s", change.get().refusal(true));
         }

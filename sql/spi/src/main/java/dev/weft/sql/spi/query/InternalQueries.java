@@ -43,6 +43,9 @@ public interface InternalQueries {
     /** The positions of the columns whose values a release of that format computed otherwise. It does not run the query. */
     List<Integer> withChangedValues(InternalQuery query, int format);
 
+    /** Whether a release of that format may have given other rows, by an operation anywhere in the query. It does not run the query. */
+    boolean mayHaveOtherRows(InternalQuery query, int format);
+
     /** A query's failure and its causes, outermost first, each as the type that it had on the node that threw it. */
     List<RemoteFailure> causesOf(Throwable failure);
 

@@ -234,6 +234,14 @@ public final class GatewayQueries implements InternalQueries {
     }
 
     @Override
+    public boolean mayHaveOtherRows(InternalQuery query, int format) {
+        return inSession(
+                query,
+                (session, parsed) -> ChangedResults.mayBeAnywhereIn(
+                        unoptimizedPlan(session, parsed), format, session.getTimeZoneKey()));
+    }
+
+    @Override
     public List<Set<String>> formulasWithOrigins(InternalQuery query) {
         return inSession(
                 query,
