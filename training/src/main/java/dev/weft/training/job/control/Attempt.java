@@ -142,7 +142,7 @@ final class Attempt {
         crew.silent(patience::graceMillis, now).forEach(node -> lose(node, "has fallen silent", now));
         crew.firstDownFor(patience::graceMillis, now)
                 .ifPresent(worker -> fail(worker.name() + " is down or cut off", now));
-        if (!isWaitingForSpool() && !isValidating() && patience.isExhausted(now)) {
+        if (!isWaitingForSpool() && !isValidating() && patience.isExhausted(crew.workedAt(), now)) {
             stoodStill = true;
             fail(waitingFor(now), now);
         }

@@ -80,9 +80,10 @@ final class Patience {
                 : Math.clamp(unsaved / UNSAVED_PER_GRACE, WORTH_WAITING_MILLIS, GRACE_MILLIS_MAX);
     }
 
-    boolean isExhausted(long now) {
-        return hasStoodStillFor(
-                standstillMillisMax / STANDSTILL_MILLIS * Math.max(STANDSTILL_MILLIS, 20 * iterationMillis()), now);
+    /** Any arithmetic counts as progress, since the same work would be no quicker in a new attempt. Beside a stuck node it soon runs out. */
+    boolean isExhausted(long workedAt, long now) {
+        long millis = standstillMillisMax / STANDSTILL_MILLIS * Math.max(STANDSTILL_MILLIS, 20 * iterationMillis());
+        return workedAt < now - millis && hasStoodStillFor(millis, now);
     }
 
     /**

@@ -52,6 +52,15 @@ final class JobStateMachineTest {
     }
 
     @Test
+    void anIterationThatIsFarSlowerThanPlannedIsNotBegunAgainWhileItsNodesCompute() {
+        World world = new World(3, new JobGoal(2, NONE, 0));
+        world.initializationMillis = 600_000;
+        world.runToTheEnd();
+        assertThat(world.committed()).isEqualTo(2);
+        assertThat(world.attempt).isOne();
+    }
+
+    @Test
     void commitsTakeAboutThreePercentOfTheTime() {
         assertThat(gapsBetweenCommits(300, 100)).allMatch(gap -> gap > 9_000 && gap < 11_000);
     }
@@ -367,6 +376,7 @@ final class JobStateMachineTest {
     void anEarlyIterationThatTakesFarLongerThanPlannedEndsAtLast() {
         World world = new World(3, ENDLESS);
         world.initializationMillis = 40 * 60_000;
+        world.reportsArithmetic = false;
         world.runUntil(() -> world.attempt == 6);
         world.runUntil(() -> world.attempt == 7);
         world.runUntil(() -> world.committed() >= 0);

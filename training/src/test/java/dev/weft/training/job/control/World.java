@@ -57,6 +57,7 @@ final class World {
     /** How much longer than the others the iteration that makes version 0 takes, which no plan foresees. */
     long initializationMillis;
 
+    boolean reportsArithmetic = true;
     long scanMillis = 50;
     long commitMillis = 20;
     long openMillis = 5;
@@ -348,7 +349,8 @@ final class World {
                         .findFirst(),
                 failure,
                 Optional.empty(),
-                new WorkCounters(0, 0, computing && crew.stream().allMatch(this::isWell) ? now : 0, 0)));
+                new WorkCounters(
+                        0, 0, reportsArithmetic && computing && crew.stream().allMatch(this::isWell) ? now : 0, 0)));
     }
 
     private boolean isWell(NodeProcessId node) {
