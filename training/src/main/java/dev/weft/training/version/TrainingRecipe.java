@@ -45,6 +45,11 @@ public record TrainingRecipe(
                 latest.flatMap(Version::drawn));
     }
 
+    /** The same recipe, begun at a version from before its job if the jobs between have none left. Drawing by class counts on from there. */
+    public TrainingRecipe reachingBackTo(Version start) {
+        return start.number() < after ? goingOnFrom(Optional.of(start), model, source) : this;
+    }
+
     TrainingRecipe endingWith(long iteration) {
         return new TrainingRecipe(after, model, source, Optional.of(iteration), drawn);
     }

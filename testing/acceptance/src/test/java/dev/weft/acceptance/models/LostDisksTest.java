@@ -91,6 +91,33 @@ final class LostDisksTest {
     }
 
     @Test
+    void aVersionThatWasDrawnByClassIsComputedAgainAcrossAJobThatHasNoneLeft() throws IOException {
+        sql.execute("""
+                CREATE MODEL thinned WITH (label = 'rare', hidden = ARRAY[8], batch_size = 16, class_chances = MAP(ARRAY[false], ARRAY[0.2]),
+                    keep_jobs = 1, keep_versions = 1)
+                AS SELECT n, n % 10 = 0 AS rare FROM numbers""");
+        sql.execute("TRAIN MODEL thinned TO VERSION 10");
+        sql.execute("ALTER MODEL thinned SET TAG early TO VERSION 10");
+        sql.execute("TRAIN MODEL thinned TO VERSION 20");
+        sql.execute("TRAIN MODEL thinned TO VERSION 30");
+        awaitSafe("thinned");
+        assertThat(sql.column("SELECT version FROM thinned.versions ORDER BY 1"))
+                .containsExactly(10L, 30L);
+        String weights = "SELECT checksum(to_array(block)) FROM thinned.weights";
+        Object before = sql.value(weights);
+
+        for (String file : files("thinned", "version = 30")) {
+            for (Path copy : Copies.of(cluster, file)) {
+                Files.delete(copy);
+            }
+        }
+        sql.execute("TRAIN MODEL thinned FOR 0 ITERATIONS");
+
+        assertThat(sql.value(weights)).isEqualTo(before);
+        sql.execute("DROP MODEL thinned");
+    }
+
+    @Test
     void aLostPartOfTheHistoryHarmsNothingElse(@TempDir Path backup) throws IOException {
         create("forgetful", ", keep_jobs = 0");
         sql.execute("TRAIN MODEL forgetful TO VERSION 203 WITH (commit_every = 1000)");

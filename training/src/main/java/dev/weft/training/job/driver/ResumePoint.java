@@ -47,7 +47,8 @@ record ResumePoint(TrainingRecipe recipe, Optional<Version> from, Optional<Versi
         for (Version version : Versions.all(snapshot, model).reversed()) {
             Optional<String> loss = DamageProbe.whatIsLost(version, store);
             if (loss.isEmpty()) {
-                TrainingRecipe recipe = lost.map(next -> Versions.recipeOf(snapshot, model, next))
+                TrainingRecipe recipe = lost.map(
+                                next -> Versions.recipeOf(snapshot, model, next).reachingBackTo(version))
                         .orElse(ofTheJob);
                 return new ResumePoint(recipe, Optional.of(version), lost, firstLoss);
             }
