@@ -26,6 +26,7 @@ import dev.weft.training.job.layout.ClusterPlanner;
 import dev.weft.training.job.layout.NodeProfile;
 import dev.weft.training.job.protocol.JobCalls;
 import dev.weft.training.job.protocol.NodeTrace;
+import dev.weft.training.job.publish.SharedContent;
 import dev.weft.training.job.records.Job;
 import dev.weft.training.job.records.JobDrawings;
 import dev.weft.training.job.records.Jobs;
@@ -147,6 +148,7 @@ public final class TrainingService implements AutoCloseable {
                 return earlier.get();
             }
             Jobs.requireIdle(Transaction.on(pin.snapshot()), model);
+            search.ifPresent(_ -> SharedContent.requireFitForSearch(pin.snapshot(), model));
             clusterPlanner.checkTrainable(model, asked.nodes());
             FrozenQuery source = sourceFor(asked, model, pin.snapshot());
             if (source.attached().isEmpty()) {
@@ -261,8 +263,9 @@ public final class TrainingService implements AutoCloseable {
             return Optional.empty();
         }
         // A job that has committed its last version may not have published it yet, so it is waited for.
+        // A search's target is only its budget.
         return Jobs.activeOn(snapshot, model)
-                .filter(job -> job.terms().target().equals(OptionalLong.of(target)))
+                .filter(job -> job.search().isEmpty() && job.terms().target().equals(OptionalLong.of(target)))
                 .<Receipt>map(Accepted::new)
                 .or(() -> Versions.latest(snapshot, model)
                         .filter(latest -> latest.number() >= target)

@@ -171,6 +171,34 @@ final class SearchTest {
     }
 
     @Test
+    void toVersionDoesNotTakeASearchForItsOwnJob() {
+        sql.run("TRAIN MODEL sought FOR 100000000 ITERATIONS SEARCH WITH (wait = false)");
+        try {
+            assertThatThrownBy(() -> sql.run("TRAIN MODEL sought TO VERSION 100000000 WITH (wait = false)"))
+                    .hasMessageContaining("is being trained");
+        } finally {
+            sql.run("STOP TRAINING sought");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'least(1, i / 20.0)', false", "0.5, true"})
+    void aTrainedProgramIsRefusedAtOnceIfItsTrialsCannotBeRenumbered(String factor, boolean searchable) {
+        sql.execute("""
+                CREATE OR REPLACE MODEL sought WITH (label = 'height', id = 'id', task = 'regression', holdout = 0.1) AS SELECT * FROM waves
+                USING RECURSIVE w[0] AS (zero_blocks(feature_width, 1)), z[i:1...] AS (matmul(features[i], w[i-1]) * %s),
+                    cost[i:1...] AS (mean(pow(z[i] - labels[i], 2))) MINIMIZE cost[i] OVER w PREDICT z[i]""".formatted(factor));
+        String search = "TRAIN MODEL sought FOR 5 ITERATIONS SEARCH (learning_rate = ARRAY[0.1])";
+        sql.run(search);
+        sql.run("TRAIN MODEL sought TO VERSION 30");
+        if (searchable) {
+            assertThat(number(row(sql, search), "version")).isGreaterThan(30);
+        } else {
+            assertThatThrownBy(() -> sql.run(search)).hasMessageContaining("cannot be searched once it is trained");
+        }
+    }
+
+    @Test
     void refusesWhatItCannotSearch() {
         Map.of(
                         "FOR 1 EPOCH SEARCH (seed = ARRAY[1, 2])",

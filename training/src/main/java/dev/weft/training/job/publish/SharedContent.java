@@ -1,6 +1,8 @@
 package dev.weft.training.job.publish;
 
 import dev.weft.cluster.catalog.Snapshot;
+import dev.weft.language.Program;
+import dev.weft.language.Slot;
 import dev.weft.language.network.Optimization;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
@@ -23,11 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** Makes the records of new versions that share their blocks with old ones. The caller keeps the old ones pinned. */
 public record SharedContent(Store store) {
     private static final CopyPlacement THREE_COPIES =
             new CopyPlacement(Version.SAFE_COPIES, Jobs.MACHINES_PER_BLOCK_MIN, OptionalLong.empty());
+
+    /** More iterations than a trial makes. It is a prime, so that it is no multiple of a program's period. */
+    private static final long FAR_AHEAD = 1_000_000_007;
 
     /**
      * The number that a restored version gets. A step of the provisional update takes an odd iteration and then an even one, so
@@ -102,6 +108,23 @@ public record SharedContent(Store store) {
                 content.withHistory(history),
                 best.minCopies(),
                 lease);
+    }
+
+    /** Refuses a search whose best trial, or the version that undoes it, might not bear the later number that it would get. */
+    public static void requireFitForSearch(Snapshot snapshot, Model model) {
+        long latest = Versions.latestNumber(snapshot, model);
+        if (latest <= 0 || model.options().network().isPresent()) {
+            return;
+        }
+        Program program = model.program();
+        Set<Slot> state = program.step(latest).state().keySet();
+        if (!LongStream.of(1, 2, latest + 1, latest + 2, latest + FAR_AHEAD)
+                .allMatch(number -> program.scoresAlike(latest, number)
+                        && program.step(number).state().keySet().equals(state))) {
+            throw ModelException.invalid(
+                    "Model '%1$s' cannot be searched once it is trained: the best trial may get a later number, and the program's PREDICT or state depends on the iteration; search a new model from SHOW CREATE MODEL %1$s",
+                    model.name());
+        }
     }
 
     private static void requireFitFor(long number, Model model, Version original, VersionManifest content) {
