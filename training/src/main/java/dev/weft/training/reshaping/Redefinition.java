@@ -15,6 +15,7 @@ import dev.weft.training.encoding.EncodingException;
 import dev.weft.training.input.FeedException;
 import dev.weft.training.input.LostSource;
 import dev.weft.training.input.holdout.PredictionCheck;
+import dev.weft.training.input.scan.Retries;
 import dev.weft.training.job.publish.SharedContent;
 import dev.weft.training.job.publish.VersionGate;
 import dev.weft.training.job.records.Jobs;
@@ -34,6 +35,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -242,9 +244,17 @@ public final class Redefinition implements AutoCloseable {
         var content = new SharedContent(store);
         DamageProbe.requireReadable(plan.original, store);
         Reshaper.Made made = new Reshaper(cluster, store).reshape(plan.original, plan.reshaping, lease());
-        Version reshaped = content.reshaped(
-                snapshot(), plan.reshaping.after(), made.record(), plan.origin, made.content(), lease());
-        boolean passes = plan.passes.test(new Scorers.Subject(plan.reshaping.after(), reshaped));
+        Supplier<Version> withTwoCopies = () -> {
+            Version written = content.reshaped(
+                    snapshot(), plan.reshaping.after(), made.record(), plan.origin, made.content(), lease());
+            new VersionGate(cluster, store).admit(cluster.catalog().latest(), written);
+            return written;
+        };
+        var retries = new Retries(cluster.membership());
+        boolean passes =
+                plan.passes.test(new Scorers.Subject(plan.reshaping.after(), retries.persistently(withTwoCopies)));
+        // The check may be long, and a holder may have gone meanwhile.
+        Version reshaped = retries.persistently(withTwoCopies);
         Version version = passes ? reshaped : reshaped.judged(standing -> standing.withheldIf(true));
         var recipe = new TrainingRecipe(Versions.latestNumber(snapshot(), seen), plan.reshaping.after(), plan.source);
         Snapshot decidedAt = cluster.catalog().update(snapshot -> {

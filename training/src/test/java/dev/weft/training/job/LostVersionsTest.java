@@ -3,16 +3,19 @@ package dev.weft.training.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Transaction;
 import dev.weft.cluster.membership.Member;
 import dev.weft.cluster.rpc.Address;
+import dev.weft.store.Store;
 import dev.weft.training.job.protocol.RunId;
 import dev.weft.training.job.publish.VersionCommands;
 import dev.weft.training.job.records.TrainRequest;
 import dev.weft.training.model.Model;
 import dev.weft.training.model.ModelRef;
 import dev.weft.training.model.Provenance;
+import dev.weft.training.reshaping.Redefinition;
 import dev.weft.training.version.Version;
 import dev.weft.training.version.VersionSelector;
 import dev.weft.training.version.Versions;
@@ -20,6 +23,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +110,35 @@ final class LostVersionsTest {
     }
 
     /** A backup that is restored on one machine records one copy, and repair does not raise that. */
+    @Test
+    void aHolderThatGoesLateInARedefinitionDoesNotFailIt() throws IOException {
+        Version trained = staged.train(0.5f);
+        var withDigits = new Version(
+                trained.number(),
+                Instant.EPOCH,
+                "0",
+                2,
+                trained.bytes(),
+                Optional.empty(),
+                trained.job(),
+                trained.manifest());
+        var holderIsUp = new AtomicBoolean(true);
+        Store losingAHolder = Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            Object result = method.invoke(staged.store, arguments);
+            if (method.getName().equals("writeManifest") && holderIsUp.getAndSet(false)) {
+                staged.nodes.getLast().close();
+            }
+            return result;
+        });
+
+        try (var change = new Redefinition(staged.gateway, losingAHolder, null, staged.model)) {
+            change.promote(staged.model, withDigits, staged.model.inputs(), UnaryOperator.identity());
+        }
+
+        assertThat(staged.latest().number()).isGreaterThan(trained.number());
+        assertThat(staged.copiesOf(staged.latest())).hasSize(2);
+    }
+
     @Test
     void aVersionThatHasItsSecondCopyBackIsCloned() {
         Version trained = staged.train(0.5f);

@@ -2,7 +2,6 @@ package dev.weft.training.input.holdout;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.language.Precision;
 import dev.weft.store.FileRef;
 import dev.weft.store.Lease;
@@ -41,9 +40,6 @@ public record PredictionCheck(ScanRunner scans, Store store, Scorers scorers, So
     private static final int ROWS = 2048;
     private static final long VECTOR_BYTES_MAX = 32L << 20;
 
-    /** A statement that waits for a scan should outlast the loss of a node. */
-    private static final int ATTEMPTS = 3;
-
     /** New classes take half of this from any probability. */
     private static final double GAP_MAX = 2e-3;
 
@@ -63,21 +59,15 @@ public record PredictionCheck(ScanRunner scans, Store store, Scorers scorers, So
         if (after.model().program().scoring(after.version().number(), 1).isEmpty()) {
             return Optional.of(true);
         }
-        for (int attempt = 1; ; attempt++) {
-            try {
-                return Optional.of(areSmall(
-                        gaps(scorers.of(before), scorers.of(after), rows, drawn, lease),
-                        after.model().options().precision()));
-            } catch (FeedException | EncodingException | ModelException e) {
-                LOG.warn(
-                        "The predictions of model '%s' cannot be compared: %s",
-                        after.model().name(), e.getMessage());
-                return e instanceof FeedException ? Optional.empty() : Optional.of(false);
-            } catch (ClusterException e) {
-                if (attempt == ATTEMPTS || Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
-            }
+        try {
+            return Optional.of(areSmall(
+                    scans.retries().persistently(() -> gaps(scorers.of(before), scorers.of(after), rows, drawn, lease)),
+                    after.model().options().precision()));
+        } catch (FeedException | EncodingException | ModelException e) {
+            LOG.warn(
+                    "The predictions of model '%s' cannot be compared: %s",
+                    after.model().name(), e.getMessage());
+            return e instanceof FeedException ? Optional.empty() : Optional.of(false);
         }
     }
 

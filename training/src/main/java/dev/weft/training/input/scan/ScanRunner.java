@@ -68,6 +68,10 @@ public final class ScanRunner {
         this.folder = folder;
     }
 
+    public Retries retries() {
+        return new Retries(shared.node.membership());
+    }
+
     /** A runner whose pieces stay under names that begin with the folder, until the caller drops them. Its tasks need a {@link KeptCollector}, but for a survey or a sample, of which only the stages are kept. */
     public ScanRunner keepingIn(Drawings kept, String under) {
         return new ScanRunner(shared, kept, under);

@@ -1,7 +1,6 @@
 package dev.weft.training.input.spool;
 
 import dev.weft.cluster.ClusterNode;
-import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.membership.Member;
 import dev.weft.store.Lease;
@@ -48,9 +47,6 @@ import java.util.function.Supplier;
 
 /** Implements {@link Feeds} on one node of a cluster. */
 public final class ClusterFeeds implements Feeds {
-    /** How often a scan is tried. A statement that waits for one should outlast the loss of a node. */
-    private static final int ATTEMPTS = 3;
-
     /** A source may have more rows than is guessed, and a spool that ends too soon costs another scan. */
     private static final double ROOM_FOR_GROWTH = 1.02;
 
@@ -114,8 +110,8 @@ public final class ClusterFeeds implements Feeds {
 
     @Override
     public long countRows(FeedSpec spec, StatementDrawings drawn) {
-        DrawCounts counts = drawn.persistently(() -> Pass.withoutExamples(
-                scans.keepingIn(drawn, ""), spec.source(), spec.encoding(), Optional.empty(), (_, _, _) -> {}));
+        DrawCounts counts = persistently(() -> drawn.persistently(() -> Pass.withoutExamples(
+                scans.keepingIn(drawn, ""), spec.source(), spec.encoding(), Optional.empty(), (_, _, _) -> {})));
         long rows = Arrays.stream(counts.rows()).sum();
         if (rows == 0) {
             throw new FeedException("The model's source is empty: its query returns no row with a known label");
@@ -131,7 +127,7 @@ public final class ClusterFeeds implements Feeds {
         var sampler = new SourceSampler(store, sizes, spec, SourceScan.Payload.EXAMPLE);
         long until = first - 1 + iterations.applyAsLong((long) Math.ceil(ROOM_FOR_GROWTH * sampler.rows()));
         try (Feed feed = open(spec, drawn, sampler)) {
-            drawn.persistently(() -> feed.spool(first, until));
+            persistently(() -> drawn.persistently(() -> feed.spool(first, until)));
             return sampler.rowsDealt();
         }
     }
@@ -217,15 +213,7 @@ public final class ClusterFeeds implements Feeds {
                 : Optional.of(new String(payload, 1, payload.length - 1, StandardCharsets.UTF_8));
     }
 
-    private static <T> T persistently(Supplier<T> work) {
-        for (int attempt = 1; ; attempt++) {
-            try {
-                return work.get();
-            } catch (ClusterException e) {
-                if (attempt == ATTEMPTS || Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
-            }
-        }
+    private <T> T persistently(Supplier<T> work) {
+        return scans.retries().persistently(work);
     }
 }

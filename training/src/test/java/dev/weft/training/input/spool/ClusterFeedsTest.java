@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -224,6 +225,26 @@ final class ClusterFeedsTest {
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContaining("came back damaged");
         }
+    }
+
+    @Test
+    void aFitOutlastsFiveFaultsButNotAFailureThatNoneExplains() {
+        start(1000, row -> row);
+        var faults = new AtomicInteger(5);
+        table.afterEachScan = () -> {
+            if (faults.getAndDecrement() > 0) {
+                cluster.nodes.add(cluster.cluster.addNode());
+                throw new ClusterException("A node has restarted");
+            }
+        };
+        fit();
+        assertThat(spec.encoding().rows()).isEqualTo(1000);
+
+        table.afterEachScan = () -> {
+            throw new ClusterException("The disks are full");
+        };
+        assertThatThrownBy(this::fit).hasMessageContaining("full");
+        assertThat(table.scans).isEqualTo(3);
     }
 
     private void start(int rows, IntUnaryOperator values) {

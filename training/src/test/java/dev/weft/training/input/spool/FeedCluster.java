@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 
 /** Three nodes in one process, with real scanners, stores and readers, over a source that needs no SQL. */
 final class FeedCluster implements AutoCloseable {
+    final MemoryCluster cluster = new MemoryCluster();
     final List<ClusterNode> nodes = new ArrayList<>();
     final List<Store> stores = new ArrayList<>();
     final List<ClusterFeeds> feeds = new ArrayList<>();
@@ -36,7 +37,6 @@ final class FeedCluster implements AutoCloseable {
 
     FeedCluster(Path directory, NumberTable table) {
         this.table = table;
-        MemoryCluster cluster = new MemoryCluster();
         IntStream.range(0, 3).forEach(_ -> nodes.add(cluster.addNode()));
         for (ClusterNode node : nodes) {
             Path home = directory.resolve(node.self().id());
