@@ -5,7 +5,7 @@
 - **State:** fixed
 - **Found by:** an independent test of bcc05fe3 (J305)
 - **Reproduction:** none
-- **Test:** `MeasuredNightsTest.aFeatureInOtherUnitsIsPublishedOnceItIsLearned`
+- **Test:** `MeasuredNightsTest.anotherTransformIsJudgedOnTheSameRows`
 
 **How it showed.** Three of six equally good results were withheld.
 
