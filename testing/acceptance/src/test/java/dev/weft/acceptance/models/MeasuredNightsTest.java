@@ -48,23 +48,25 @@ final class MeasuredNightsTest {
     }
 
     @Test
-void aFeatureInOtherUnitsIsPublishedOnceItIsLearned() {
-train(HELD_OUT, "id, x, z, y");
+    void aFeatureInOtherUnitsIsPublishedOnceItIsLearned() {
+        train(HELD_OUT, "id, x, z, y");
         sql.execute("DELETE FROM nights WHERE id < 100");
         sql.run("ALTER MODEL measured_m REFIT AS SELECT id, 60 * x AS x, z, y FROM nights");
 
-assertThat(nextObjection()).isEmpty(); }
+        assertThat(nextObjection()).isEmpty();
+    }
 
-/** Two samples of so few rows would differ by more than the margin. */
-@Test
-void anotherTransformIsJudgedOnTheSameRows() {
-train(HELD_OUT.replace("1500", "400"), "id, x, z, y");
-for (int factor : new int[] {10, 60, 360, 3600, 86400}) {
-sql.run("CREATE OR REPLACE MODEL measured_other CLONE measured_m");
-sql.run("ALTER MODEL measured_other REFIT TRANSFORM (id, %d * x AS x, z, y)".formatted(factor));
-assertThat(row(sql, "TRAIN MODEL measured_other FOR 300 ITERATIONS")).containsEntry("published", true);
-}
-}
+    /** Two samples of so few rows would differ by more than the margin. */
+    @Test
+    void anotherTransformIsJudgedOnTheSameRows() {
+        train(HELD_OUT.replace("1500", "400"), "id, x, z, y");
+        for (int factor : new int[] {10, 60, 360, 3600, 86400}) {
+            sql.run("CREATE OR REPLACE MODEL measured_other CLONE measured_m");
+            sql.run("ALTER MODEL measured_other REFIT TRANSFORM (id, %d * x AS x, z, y)".formatted(factor));
+            assertThat(row(sql, "TRAIN MODEL measured_other FOR 300 ITERATIONS"))
+                    .containsEntry("published", true);
+        }
+    }
 
     @Test
     void otherUnitsExcuseNoCorruptNight() {

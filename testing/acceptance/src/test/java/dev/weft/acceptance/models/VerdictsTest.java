@@ -136,7 +136,7 @@ final class VerdictsTest {
                 "CREATE OR REPLACE TABLE nights AS SELECT id, sin(3 * id) AS z, x, IF(y = 'gone', 'early', y) AS y FROM nights");
         sql.run("ALTER MODEL judged REFIT");
         sql.run("TRAIN MODEL judged FOR 300 ITERATIONS");
-// A class has gone, which takes the owner's word.
+        // A class has gone, which takes the owner's word.
         sql.execute("ALTER MODEL judged PUBLISH");
         String file = folder.resolve("refitted.safetensors").toString();
         LocalCluster.shared().weft("export", "judged", file).orThrow();
