@@ -277,10 +277,9 @@ final class PlantedSecretTest {
                 lyn,
                 "CREATE TABLE right_guess AS " + ROWS,
                 "CREATE TABLE wrong_guess AS " + ROWS.replace(SECRET, "PUBLIC"));
-        String refit = "ALTER MODEL by_%1$s REFIT AS SELECT * FROM %1$s_guess";
 
         assertThat(Stream.of("right", "wrong")
-                        .map(guess -> lyn.rows(refit.formatted(guess))
+                        .map(guess -> lyn.rows("ALTER MODEL by_%1$s REFIT AS SELECT * FROM %1$s_guess".formatted(guess))
                                 .getFirst()
                                 .getLast()
                                 .toString()))
