@@ -1,7 +1,7 @@
 # Eighteen holes of four kinds
 
 An independent test of bcc05fe3 found that plain grants and revokes held in 1,440 reads, and that roles, handovers, transactions and restores did not: it had eighteen finds.
-They had four causes, and a few more lay in errors. Each is mended in one place. `PlantedSecretTest` has the cases. Nothing here was timed.
+They had four causes, and a few more lay in errors. Each is mended in one place. `PlantedSecretTest` has the cases. Nothing here was timed, and the designs that were not chosen were only thought through.
 
 ## Two moments
 
@@ -39,7 +39,7 @@ A grant of `INSPECT` to the owner stands in while it lasts. An import's sender b
 Our first design recorded only the user as whom the query ran. That closes a team's model for good after its usual work: a member clones it, trains on two nights of rebuilt tables, and promotes.
 The old guess that a table of the same name and owner is the same had covered that. So a reading also records those of the user's roles that own a model and could read the same. Analysing the query as each role would be exact, but lists an attached folder's files again for each. Their grants suffice.
 
-We first merged the readers of equal readings. For two editions the merger is an intersection, which took a member's own reading from her. Readings with other readers now stay apart.
+We first meant to merge the readers of equal readings. For two editions the merger is an intersection, which would take a member's own reading from her. Readings with other readers now stay apart.
 
 The migration has only the flag to go by. It does not believe it where `INSPECT` may have cleared it, or where a kept version shows that another user read rows that depend on their reader. Closing every older model whose source has been replaced would have closed nearly all.
 
