@@ -40,3 +40,19 @@ Someone who wrote none of this judged each argument, by reading.
 | Without a holdout a bad night is published | Accepted, but "nothing shows it" says too much. The published version's loss on the night's rows would leap, and that needs no old rows. It leaps just as far when the world has really changed, so it could give a warning, which is not built, and no verdict |
 | Without a tag, scoring reads an unjudged checkpoint | Accepted. The answer is right for the version that each row names, and released programs watch jobs that way |
 | A restored model's `job_id` | Fixed, but for a job here that has the same id and ran at the very time when the other cluster's version was saved |
+
+## Tried by someone who did not write it
+
+**That `DROP MODEL` and `CREATE OR REPLACE MODEL` destroy the published version is accepted as no bug.** Both ask for it by name, the manual says that only a backup brings it back, and no answer is wrong.
+It is a limit by choice, and not by necessity: an `UNDROP` for models is possible, and would be a feature. Note that a further tag guards only against a replacement, and not against `DROP MODEL`.
+
+Nothing else was found that destroys a model. In the code, only those two statements reach the deletion of all versions. On three nodes, about sixty tries left the published version and its fingerprint as they were:
+
+- dropping, renaming or replacing its schema or its tables, with `CASCADE` too, and dropping its source, its clone or its owner;
+- `CREATE MODEL` and `CLONE` onto its name, in either case of letters, and with `IF NOT EXISTS`;
+- replacements that fail, by an error in the query, an empty source or a missing original;
+- the two statements under `EXPLAIN`, `PREPARE` or `DESCRIBE`, or in a transaction, which refuses them;
+- `DROP TAG published`, and three unpublished jobs with `keep_versions` and `keep_jobs` at 1;
+- `weft import` and `weft restore --model` onto its name.
+
+No fault was injected during these.

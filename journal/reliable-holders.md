@@ -18,3 +18,17 @@ Those that were given up go on trying, and the first that gets on takes its plac
 A failed try alone was too slow a sign. Behind a link that drops packets each try takes a timeout, so a node with forty groups would not have tried the last for half an hour. Ten seconds without any piece now count for all of its groups.
 
 **Not done.** The store's simulation has no disks that hang, failed deletions or cuts between particular workers yet.
+
+## Tried by someone who did not write it
+
+This is what the first form of the change did, on clusters of three to six nodes.
+
+| Tried | Seen |
+|---|---|
+| Two workers added to three, one of them cut off from the other workers | **The moves did not end.** The balancer sent four groups to it, took them back, and began again: four rounds in 250 s, since nothing remembered that it had been given up. No copy was missing |
+| One of three disks failed its syncs and another was replaced, under inserts | The new disk got all 114 files. The third worker's stop was rightly refused, for want of a witness. One group was still moving after 110 s, since the failing holder stayed and so could not let it settle |
+| An announced stop after queries from Python, `weft sql`, a load, an export and scoring | Allowed after 3 s |
+| The same after a query with a parameter, or an `INSERT` without a fetch, from Trino's Python client | **Held up** beyond the 20 s and 9 s that were waited. That client never fetches the last reply of these, or of its own probe |
+| Nine odd or malformed statements at a gateway that is away | The two that read `system.nodes` were answered, and the rest turned away |
+
+Hung disks, failed deletions and the recovery's search were only read.
