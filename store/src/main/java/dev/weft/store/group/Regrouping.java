@@ -37,6 +37,11 @@ public final class Regrouping {
         default boolean isSick(String node) {
             return false;
         }
+
+        /** Whether the node has lately failed to fetch, so that no sound holder should give way to it. */
+        default boolean isSpared(String node) {
+            return false;
+        }
     }
 
     /** The groups that stay on the same nodes share their repair among so many newcomers, since each makes a further triple. */
@@ -180,7 +185,8 @@ public final class Regrouping {
                 group.holders().stream().filter(other -> isSound(other, group)).map(other -> members.get(other.node()));
         Stream<Member> inOtherRacks = recruitableByRack.entrySet().stream()
                 .filter(other -> !other.getKey().equals(rack))
-                .flatMap(other -> other.getValue().stream());
+                .flatMap(other -> other.getValue().stream())
+                .filter(other -> !disks.isSpared(other.id()));
         return Stream.concat(holding, outsiders(group, inOtherRacks))
                 .anyMatch(other -> !other.rack().equals(rack) && fits(other.machine(), staying));
     }

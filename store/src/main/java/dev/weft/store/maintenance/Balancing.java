@@ -29,13 +29,15 @@ final class Balancing {
     private final ClusterNode cluster;
     private final StandIns standIns;
     private final GroupSize size;
+    private final Predicate<String> isSpared;
     private final StateTimers<String> silence;
     private final StateTimers<TriplePlan> standing;
 
-    Balancing(ClusterNode cluster, StandIns standIns, GroupSize size) {
+    Balancing(ClusterNode cluster, StandIns standIns, GroupSize size, Predicate<String> isSpared) {
         this.cluster = cluster;
         this.standIns = standIns;
         this.size = size;
+        this.isSpared = isSpared;
         this.silence = new StateTimers<>(cluster.clock(), SEATS_HELD);
         this.standing = new StateTimers<>(cluster.clock(), CALM);
     }
@@ -99,6 +101,7 @@ final class Balancing {
                 return triple.stream()
                                 .map(Member::id)
                                 .allMatch(node -> findings.reports().containsKey(node)
+                                        && !isSpared.test(node)
                                         && cluster.membership().isFitFor(Duty.NEW_FILES, node))
                         && canBeReliedOn.test(triple);
             }

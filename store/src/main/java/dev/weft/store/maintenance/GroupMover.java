@@ -2,6 +2,7 @@ package dev.weft.store.maintenance;
 
 import com.google.common.collect.Lists;
 import dev.weft.cluster.ClusterNode;
+import dev.weft.cluster.base.Deadline;
 import dev.weft.cluster.base.FanOut;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.cluster.catalog.Transaction;
@@ -17,6 +18,7 @@ import dev.weft.store.group.StandIns;
 import io.airlift.log.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +34,9 @@ final class GroupMover {
     private static final int CHANGES_PER_TRANSACTION = 32;
     private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(3);
 
+    /** Only a move shows whether a node can fetch, so one that could not is left alone for a while. */
+    private static final Duration SPARED_FOR = Duration.ofHours(1);
+
     private record Place(String node, int group) {}
 
     private final ClusterNode cluster;
@@ -42,13 +47,14 @@ final class GroupMover {
     private final StateTimers<String> silence;
     private final StateTimers<Place> refusal;
     private final StateTimers<Integer> emptiness;
+    private final Map<String, Deadline> sparedUntil = new HashMap<>();
 
     GroupMover(ClusterNode cluster, Executor executor, Duration grace, GroupSize size) {
         this.executor = executor;
         this.cluster = cluster;
         this.standIns = new StandIns(cluster);
         this.size = size;
-        this.balancing = new Balancing(cluster, standIns, size);
+        this.balancing = new Balancing(cluster, standIns, size, this::couldNotFetch);
         this.silence = new StateTimers<>(cluster.clock(), grace);
         this.refusal = new StateTimers<>(cluster.clock(), grace);
         this.emptiness = new StateTimers<>(cluster.clock(), grace.multipliedBy(GRACE_PERIODS_BEFORE_RETIRING));
@@ -129,6 +135,10 @@ final class GroupMover {
                                 findings.heldUp(group).stream())
                         .map(node -> new Place(node, group.id())))
                 .toList());
+        sparedUntil.values().removeIf(Deadline::passed);
+        groups.forEach(group -> findings.heldUp(group).stream()
+                .filter(node -> failed.contains(new Place(node, group.id())))
+                .forEach(node -> sparedUntil.put(node, Deadline.after(SPARED_FOR, cluster.clock()))));
         return new Regrouping.Disks() {
             @Override
             public boolean hasRoom(String node, CopyGroup group) {
@@ -149,9 +159,18 @@ final class GroupMover {
 
             @Override
             public boolean isSick(String node) {
-                return !cluster.membership().isFitFor(Duty.NEW_FILES, node);
+                return !cluster.membership().isFitFor(Duty.NEW_FILES, node) || couldNotFetch(node);
+            }
+
+            @Override
+            public boolean isSpared(String node) {
+                return couldNotFetch(node);
             }
         };
+    }
+
+    private boolean couldNotFetch(String node) {
+        return sparedUntil.containsKey(node);
     }
 
     /**

@@ -97,6 +97,27 @@ final class GroupUpkeepTest {
     }
 
     @Test
+    void aNewNodeThatCannotFetchIsLeftAloneForAnHour() {
+        start(12);
+        writeEverywhere(50);
+        start(2);
+        Node cutOff = nodes.getLast();
+        String leader = nodes.getFirst().id();
+        cluster.network().deliverIf((from, to) -> !from.equals(cutOff.id()) || to.equals(leader));
+        runRounds(100);
+        for (int round = 0; round < 30; round++) {
+            runRounds(1);
+            assertThat(groups()).noneMatch(CopyGroup::moving);
+        }
+
+        cluster.network().deliverIf((_, _) -> true);
+        runRounds(360);
+        runUntilNothingMoves();
+        assertAllIsWhole();
+        assertThat(cutOff.disk().names()).hasSizeGreaterThan(written.size() / 14);
+    }
+
+    @Test
     void aRollingRestartMakesNoFurtherTriple() {
         start(12);
         for (int index = 1; index < 12; index++) {
