@@ -32,6 +32,8 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [Published versions](published-versions.md) | How a bad night is kept out of production, and undone |
 | [Measuring a night](measuring-a-night.md) | Each version reads the same ids through its own definition; a refit's column stays only by proof or by all its values |
 | [Busy ids](busy-ids.md) | Tables raise a suspicion, and all rows decide whether a source can be drawn by its ids |
+| [Counting attached tables](counting-attached-tables.md) | Where a job gets the size of a source that lies elsewhere |
+| [Rare rows set the limit](rare-rows.md) | Why bins, words and weights go by the rows of the rare class |
 | [Judging rare labels, and duplicates](judging-soundly.md) | How held-out rows are drawn by class, and when copies share a side |
 | [Definitions by version](definitions-by-version.md) | How versions differ in definition, and how a model is widened, refitted or promoted |
 | [Attached sources](attached-sources.md) | How a job holds still what Weft does not own |
@@ -126,6 +128,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | [TLS between nodes](tls-links.md) | What replaced our own records, and what it costs |
 | [Nodes that are up and cannot work](troubled-nodes.md) | Full disks, stuck threads, and jobs that stand still |
 | [Holders that can be relied on](reliable-holders.md) | When a copy counts, for the status, repair and stops |
+| [Serving with the nodes that are up](serving-with-the-nodes-that-are-up.md) | The rule of liveness, handing over the lead, restarts beside dead nodes, and three stops that cannot be ended |
 | [Sick and absent nodes](sick-nodes.md) | One judge that compares nodes with their peers, reads that race, and announced restarts |
 | [Where copies go](copy-placement.md) | Fixed groups of machines, and how a group moves |
 | [Small groups on planned triples](small-groups.md) | Sealing, shared repair and balancing, and what they cost in the chance of a loss |

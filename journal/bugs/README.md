@@ -12,7 +12,14 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| LOSS | [Among five gateways and one witness, two old disks and a paused leader could undo a confirmed change](voucher-helped-a-leader-that-counted-lost-acknowledgements.md) |  | fixed |
 | WRONG | [A transaction's read by time had rows that its snapshot lacked](read-by-time-passed-its-transactions-snapshot.md) | D311 | fixed |
+| HANG | [Five gateways stayed stopped when the leader restarted beside a dead gateway and a dead worker](five-gateways-stopped-at-the-leaders-restart.md) | O306 | fixed |
+| HANG | [A leader seated dead workers, and that panel could neither commit nor be replaced](leader-seated-dead-workers.md) | A303 | fixed |
+| HANG | [A leader that could not reach the witnesses kept the lead, and every gateway waited](leader-without-witnesses-kept-the-lead.md) | A301 | fixed |
+| HANG | [A restarted gateway would vote only for one that was cut off from the witnesses](restart-waited-for-a-gateway-that-could-not-be-elected.md) |  | fixed |
+| HANG | [Beside one or two workers, a gateway that returned after another had died in its absence waited for the dead one](returning-gateway-waited-for-a-dead-one.md) | A302 | fixed |
+| HANG | [In three states the catalog stays stopped although enough nodes are up, because going on could lose a change](some-stops-cannot-be-told-from-a-loss.md) | A303 | **open** |
 | PROMISE | [Late answers of witnesses filled a former leader's log with errors](late-answers-failed-on-a-former-leader.md) |  | fixed |
 | LOSS | [The only gateway silently forgot changes if its log lost whole entries at its end and its mark was lost too](cleanly-cut-log-passes-for-whole.md) |  | fixed |
 | LOSS | [An election on full disks destroyed the catalog](election-on-full-disks-destroyed-the-catalog.md) | H12 | fixed |
@@ -107,7 +114,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Without a majority, writes that had queued took over a minute to fail](queued-writes-outlasted-an-outage.md) | A3 | fixed |
 | PROMISE | [A node whose clock was reset could not join over encrypted links](reset-clock-keeps-a-node-out-of-encrypted-links.md) |  | fixed |
 | PROMISE | [With one of three gateways down, restarting a second stopped the catalog, although workers were running](restart-with-a-gateway-down-stopped-the-catalog.md) |  | fixed |
-| PROMISE | [Among six workers, two failed disks and one death stop the only gateway](failed-disks-keep-an-even-jurys-seats.md) | Q9 | **open** |
+| PROMISE | [Among six workers, two failed disks and one death stop the only gateway](failed-disks-keep-an-even-jurys-seats.md) | Q9 | fixed |
 | PROMISE | [In a cluster without workers, with one of three gateways down, restarting a second stops the catalog](restart-with-a-gateway-down-stops-the-catalog.md) | H4 | **open** |
 | PROMISE | [Gateways that restart together do not serve until half of the workers are up](restarted-gateways-wait-for-workers.md) |  | fixed |
 | PROMISE | [`weft status` said that all was well while a drained gateway had not been replaced](status-hid-a-vacant-gateway-seat.md) |  | fixed |
@@ -118,6 +125,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [Without a majority, writes to one table failed one after another, 30 seconds apart](writes-failed-one-after-another.md) | A3 | fixed |
 | PROMISE | [While most of the only gateway's witnesses are absent, queued writes can take over a minute to fail](writes-queue-to-fail-without-the-jury.md) |  | fixed |
 | PROMISE | [systemd restarted a node with wrong options every five seconds for ever](wrong-options-were-restarted-for-ever.md) |  | fixed |
+| PROMISE | [During an election, calls gave up on slow witnesses after five seconds, and called them absent](slow-witnesses-were-called-absent-during-an-election.md) |  | fixed |
+| PROMISE | [A gateway that could not join refused connections, and said why only in its log](starting-gateway-explained-only-in-its-log.md) |  | fixed |
+| PROMISE | [While most witnesses were absent, writes at a follower took minutes to fail, and some errors gave no reason](writes-queued-to-fail-at-a-follower.md) | A304 | fixed |
 
 ## SQL
 
@@ -267,6 +277,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A timestamp that gained a zone was rounded twice](timestamp-with-a-zone-was-rounded-twice.md) | D305 | fixed |
 | WRONG | [A view swapped values once a stored row's fields changed places](view-followed-a-rows-fields-by-place.md) | D301 | fixed |
 | WRONG | [A change could miss a conflict with a row that only its column's wider type can hold](widened-bounds-hid-a-conflict.md) |  | fixed |
+| WRONG | [Another engine's view follows its sources when their columns change](another-engines-view-follows-its-sources.md) |  | **open** |
+| WRONG | [The last second of the year 294247 wrapped round to the year -290308](last-second-of-a-timestamp-wrapped-round.md) |  | fixed |
+| WRONG | [After an upgrade, a mended condition or key moved trained rows into the holdout](mended-condition-moved-held-out-rows.md) | M302 | fixed |
+| WRONG | [A routine got the code of an earlier one, whose callee took NULL otherwise](routine-got-the-code-of-another.md) |  | fixed |
+| WRONG | [Variants from arrays were given the room of others](variants-from-arrays-overran-their-room.md) |  | fixed |
 | HOLE | [The address of a refusal answered for any statement](address-of-a-refusal-answered-for-any-statement.md) |  | fixed |
 | CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
 | CRASH | [Folding the deletions of a table with wide rows ended the node](folding-wide-rows-ended-the-node.md) | I302 | fixed |
@@ -351,6 +366,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The upgrade made large views unreadable](upgrade-made-large-views-unreadable.md) | B302 | fixed |
 | PROMISE | [An absent gateway refused an operator's prepared query, and took a write for an operator's query](operators-statements-were-told-by-a-pattern.md) | B304, M309 | fixed |
 | PROMISE | [`weft away` allowed a stop while a client still read its result](stop-did-not-wait-for-a-readers-last-reply.md) | E304 | fixed |
+| PROMISE | [`NEAREST` of a few filtered rows failed for memory beside a busy key](nearest-of-filtered-rows-failed-for-a-busy-key.md) | D308 | fixed |
+| PROMISE | [`NEAREST` of a few rows that no estimate finds fails for memory beside a busy key](nearest-of-uncounted-rows-fails-for-a-busy-key.md) | D308 | **open** |
 
 ## Stored files
 
@@ -395,6 +412,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HANG | [Repair and drain waited for ever on a node whose disk was dead or full](repair-waited-for-a-dead-or-full-disk.md) | B7 | fixed |
 | HANG | [A dead node could not be drained, nor a dead gateway replaced, while a long job ran](running-job-held-up-the-drain-of-a-dead-node.md) |  | fixed |
 | HANG | [A repair clung to a node that could not reach the other holders](repair-clung-to-a-node-that-could-not-fetch.md) | O304 | fixed |
+| HANG | [The balancer moved groups to a node that could not fetch, again and again](balancing-to-a-cut-node-never-ended.md) |  | fixed |
 | PROMISE | [Saves and third copies filled one disk while others had room, which cost the job its attempt](one-short-disk-cost-a-job-its-attempt.md) |  | fixed |
 | PROMISE | [A backup held versions beyond keep_versions, with deleted rows](backup-holds-uncounted-versions.md) | R5 | fixed |
 | PROMISE | [Tables' files moved to and fro for as long as a job ran](balancer-chased-a-jobs-files.md) |  | fixed |
@@ -531,6 +549,12 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [A refit that summed other rows was published](refit-overlooked-other-rows-behind-a-column.md) | M303 | fixed |
 | WRONG | [A strict limit withheld a job on the rows of its own fit](sampled-share-of-null-labels-withheld-a-job.md) | F308 | fixed |
 | WRONG | [A definition that nothing read changed a gradient](unread-definition-changed-a-gradient.md) |  | fixed |
+| WRONG | [Bins told the rare rows apart](bins-told-rare-rows-apart.md) | H302 | fixed |
+| WRONG | [Free text was told from keys by one mean](free-text-was-told-by-one-mean.md) | H304, H307 | fixed |
+| WRONG | [With class weights, rare rows were learned by heart in one epoch](heavy-rare-rows-were-learned-by-heart.md) | H301 | fixed |
+| WRONG | [Masked regulars passed for first-time keys](masked-regulars-passed-for-newcomers.md) | H310 | fixed |
+| WRONG | [A rare class beside a thinned one was too low](rare-class-beside-a-thinned-one-was-too-low.md) | H303 | fixed |
+| WRONG | [Words and keys told the rare rows apart](words-told-rare-rows-apart.md) | H311 | fixed |
 | PROMISE | [A window that slid over a joined table passed for a changed column](sliding-window-over-a-join-passed-for-a-change.md) |  | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored model's versions could name another job](restored-version-named-another-job.md) |  | fixed |
@@ -621,6 +645,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A promotion listed no change, though the label became its opposite](promotion-listed-no-change.md) | J301 | fixed |
 | PROMISE | [A source failed on rows whose partners had been thinned](thinned-outer-join-failed-a-source.md) | F306 | fixed |
 | PROMISE | [After another TRANSFORM, chance withheld equally good results](versions-were-compared-on-different-samples.md) | J305 | fixed |
+| PROMISE | [A trial kept the first biases and the calibration of other options](trial-kept-the-old-first-biases.md) |  | fixed |
 
 ## Loading, backups and attached catalogs
 
@@ -729,6 +754,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Other programs' false bounds of texts and of nanoseconds hid rows of an Iceberg table](false-bounds-of-texts-and-nanoseconds-hid-rows.md) |  | fixed |
 | WRONG | [An Iceberg version with ten digits was passed over, and an old one was read](iceberg-version-of-ten-digits-was-passed-over.md) |  | fixed |
 | WRONG | [Rows that another program had deleted by key came back in an Iceberg table](rows-deleted-by-another-programs-key-came-back.md) |  | fixed |
+| WRONG | [A job read Iceberg files that were replaced under it](replaced-iceberg-file-went-unnoticed.md) | M311 | fixed |
 | PROMISE | [A server that lists other ETags than it serves could not be read](server-with-two-tags-was-unreadable.md) |  | fixed |
 | WRONG | [The allowance for a server with two ETags passed the bytes of another file](guard-for-two-tags-passed-other-contents.md) |  | fixed |
 | WRONG | [`t_cdf(1, 1e16)` was 0.5](t-distribution-lost-its-digits.md) |  | fixed |
@@ -852,6 +878,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A transaction kept a revoked role in `applicable_roles`](transaction-kept-a-revoked-role-in-its-lists.md) | G305 | fixed |
 | HOLE | [A former owner's transaction regained a table once that was renamed or dropped](transaction-regained-a-handed-over-table.md) | G304 | fixed |
 | HOLE | [One who might only read a table passed on its values by views of her model](views-of-a-model-passed-on-its-source.md) | G301 | fixed |
+| HOLE | [A model from format 3 can show a view's readers what it read of that view's table directly](format-3-run-counts-as-read-through-a-view.md) |  | **open** |
+| HOLE | [`INSPECT` alone showed a job's counts](inspect-alone-showed-a-jobs-counts.md) |  | fixed |
+| HOLE | [`REFIT` told a closed owner which guessed categories the source had](refit-confirmed-a-closed-owners-guess.md) |  | fixed |
 | PROMISE | [A merge could fail a table's only writer](merge-failed-a-stalled-writer.md) |  | fixed |
 | WRONG | [A read by time missed a commit if the table was then renamed or dropped](read-by-time-missed-a-commit-before-a-rename.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
@@ -937,6 +966,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 
 | Class | Bug | Id | State |
 |---|---|---|---|
+| WRONG | [Attached tables gave other bits than their stored copies](attached-tables-gave-other-bits-than-their-copies.md) | F305 | fixed |
+| WRONG | [Many rare classes made the held-out loss far too high](rare-classes-weighed-too-much-in-a-held-out-sample.md) | F304 | fixed |
+| WRONG | [`TO VERSION` took a search for its own job](to-version-took-a-search-for-its-job.md) | M306 | fixed |
 | HANG | [A restart threw a job's sampling away, so under a rolling restart it never ended](restart-threw-the-sampling-away.md) | B201, B202 | fixed |
 | PROMISE | [A lost piece of a scan was listed as lost data](lost-piece-passed-for-lost-data.md) | | fixed |
 | LOSS | [A stopped search committed a version with one copy, or threw its trials away](stopped-search-committed-one-copy.md) | X3, X10 | fixed |
@@ -1006,6 +1038,11 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [After one long wait, a timed job ended long before its time](timed-job-ended-early-after-a-wait.md) | X5 | fixed |
 | PROMISE | [A search threw its best trial away where it could have kept it](timed-search-failed-with-time-to-repeat-its-leader.md) |  | fixed |
 | PROMISE | [`TO VERSION`, sent again while it computed a lost version, was refused](to-version-was-refused-during-a-replay.md) | X12 | fixed |
+| PROMISE | [One late death failed a refit](late-death-failed-a-refit.md) | M313 | fixed |
+| PROMISE | [A lost version that was drawn by class was not computed again](lost-version-drawn-by-class-was-not-computed-again.md) | F303 | fixed |
+| PROMISE | [A search of a trained program failed only at its end](search-of-a-trained-program-failed-at-its-end.md) |  | fixed |
+| PROMISE | [A slow iteration was thrown away while its nodes computed](slow-iteration-was-begun-again.md) | I304 | fixed |
+| PROMISE | [The third death under its scan failed `CREATE MODEL`](third-death-failed-a-fit.md) | M315 | fixed |
 
 ## Limits
 
