@@ -13,5 +13,3 @@
 **Fix.** Each gateway notes the dates that it restores or checks, and an expiry asks them all. A mark in the target would also cover another cluster's restore, but a restore may have no right to write there. So that case remains. The test was seen to fail with the fix taken out.
 
 **The first fix was not whole.** It kept the dates in the gateways' memory. A tester of it killed the gateway first, and let the nightly backup run before the restore was repeated: the date was gone. A restore now records its date in the catalog before it reads a file, and the record ends with its checkpoints (`RestoresTest.theBackupThatItBeganDoesNotExpire`).
-
-**A second tester** killed the restoring gateway, and took a backup before the restore was repeated. The first form of the fix missed that: the date had expired, since only the gateway's memory knew of it. Without the backup the restore brought all 1,000 rows.

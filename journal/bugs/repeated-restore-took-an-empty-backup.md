@@ -13,5 +13,3 @@
 **Fix.** An empty cluster is not backed up while a restore runs or has left its checkpoints, unless `--replace` is given. The test was seen to fail with the fix taken out.
 
 **The first fix was not whole.** It went by checkpoints, and a restore that was killed before its first had left none. [The record of its date](backup-expired-the-date-being-restored.md) now comes before any file.
-
-**A second tester** killed the gateway first, before the restore's first checkpoint, and took the backup afterwards. The first form of the fix missed that: the repeated restore brought nothing, and reported success. Without the backup it brought all 1,000 rows.
