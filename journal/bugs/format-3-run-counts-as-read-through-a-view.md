@@ -5,7 +5,7 @@
 - **State:** open
 - **Found by:** reading the code (N221). It has not been shown on a cluster
 - **Test:** `ContentAgeTest.aForgottenRunOfFormat3TakesTheRightToItsTables`
-- **Known issue:** If a model of 377fade0 read a table both directly and through a view, and kept no version of that run, the view's readers may see its inputs once its query reads only the view. Create such a model anew.
+- **Known issue:** If a model of format 3 read a table both directly and through a view, and kept no version of that run, the view's readers may see its inputs once its query reads only the view. Create such a model anew.
 
 **Cause.** Format 3 recorded which tables and views a run had read, and not which view was around what. The migration takes each view to have been around each table.
 
