@@ -31,9 +31,9 @@ Our first thought was one limit for both steps. An id near it would then have be
 ## What it costs
 
 A source whose readings are grouped by the id, as that of `estate` is, has the stages that it had, and reads the same bytes; we did not run it again. A joined table that is not grouped now has a stage once it has more rows than the root of the id's table.
-A stored model with a busy id takes three scans for a job's first spool, and one after a `REFIT`. Sources with a placeholder in 0.1% of their rows, or with a very busy key in a table that is grouped by several columns, are no longer drawn first.
+A stored model with a busy id takes three scans for a job's first spool, and one after a `REFIT`. Sources with a placeholder in 0.1% of their rows, or with a very busy key in a table that is grouped by several columns, are no longer drawn first. Nor are those with an `UNNEST` whose rows are not grouped again by one key, since no table's keys show a long array.
 
 ## What is left
 
-The tables do not show an id that only `UNNEST`, a join without equal keys, or the product of two joins makes busy. A pass notices it once its window or a pilot has that id, and changes its order there. Until then its counts lack the id,
+The tables do not show an id that only a join without equal keys, or the product of two joins makes busy. A pass notices it once its window or a pilot has that id, and changes its order there. Until then its counts lack the id,
 and across that change the bits may depend on how the iterations were divided, and `training_batch` may list the other order.

@@ -11,6 +11,6 @@
 
 **Cause.** A job failed on a swollen segment, and the fit could not see the id.
 
-**Fix.** The fit [sees it](../busy-ids.md), and a job falls back where it failed. The test was not run without the fix.
+**Fix.** The fit [sees it](../busy-ids.md), and a job falls back where it failed. The first test fails on bcc05fe3.
 
 **Cost.** See [busy ids](../busy-ids.md#what-it-costs).

@@ -11,6 +11,6 @@
 
 **Cause.** Shared ids were looked for only in the table that is drawn from. All rows of an id fall into one segment, which feeds its quota.
 
-**Fix.** [Every stage and every scan counts its keys](../busy-ids.md), and a job that finds a busy id takes the exact order. The test was not run without the fix.
+**Fix.** [Every stage and every scan counts its keys](../busy-ids.md), and a job that finds a busy id takes the exact order. Both tests fail on bcc05fe3, where at their small size the job fails, and the script that showed the silent loss now holds.
 
 **Cost.** See [busy ids](../busy-ids.md#what-it-costs).

@@ -11,6 +11,6 @@
 
 **Cause.** The constant was fitted to the two held-out days, and so knew their weather.
 
-**Fix.** Under a condition [it is fitted to the training rows](../measuring-a-night.md#the-constant). The test was not run without the fix.
+**Fix.** Under a condition [it is fitted to the training rows](../measuring-a-night.md#the-constant). The test fails on bcc05fe3.
 
 **Cost.** None.

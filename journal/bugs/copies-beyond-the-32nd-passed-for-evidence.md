@@ -11,6 +11,6 @@
 
 **Cause.** Only a row's first 32 copies stay on one side, and no job looked how many lay beyond.
 
-**Fix.** [Each job counts them, and the result must gain more than they could give](../measuring-a-night.md#copies-on-both-sides). The test was not run without the fix.
+**Fix.** [Each job counts them, and the result must gain more than they could give](../measuring-a-night.md#copies-on-both-sides). The first test fails on bcc05fe3.
 
 **Cost.** None. `holdout_loss` itself still includes those rows.

@@ -11,6 +11,6 @@
 
 **Cause.** Only flat predictions were objected to.
 
-**Fix.** [A job's last losses, and the first after the published version, are judged](../measuring-a-night.md#without-held-out-rows). The test was not run without the fix.
+**Fix.** [A job's last losses, and the first after the published version, are judged](../measuring-a-night.md#without-held-out-rows). The first test fails on bcc05fe3.
 
 **Cost.** A very short first job on a rare label may be withheld, and scoring must then name its version.

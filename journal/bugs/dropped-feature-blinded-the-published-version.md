@@ -11,6 +11,6 @@
 
 **Cause.** The published version was fed NULL for the dropped feature, and the objection of the kept rows was excused by the new column.
 
-**Fix.** [Each version reads the same ids through its own definition](../measuring-a-night.md#two-definitions). The test was not run without the fix.
+**Fix.** [Each version reads the same ids through its own definition](../measuring-a-night.md#two-definitions). The first test fails on bcc05fe3.
 
 **Cost.** After such a refit, up to four more scans of the held-out rows. Without an `id`, or if the old query no longer runs, the owner must publish once.

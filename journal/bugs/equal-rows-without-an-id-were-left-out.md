@@ -11,6 +11,6 @@
 
 **Cause.** A row without an id goes by its values, so equal ones act as one busy id. No check counted them.
 
-**Fix.** Such rows always pass the stages, and [are counted](../busy-ids.md) by their values, in a fit too. The test was not run without the fix.
+**Fix.** Such rows always pass the stages, and [are counted](../busy-ids.md) by their values, in a fit too. The test fails on bcc05fe3.
 
 **Cost.** See [busy ids](../busy-ids.md#what-it-costs).

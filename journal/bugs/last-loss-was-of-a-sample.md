@@ -11,6 +11,6 @@
 
 **Cause.** The end of a job stored only the loss on the rows that it keeps.
 
-**Fix.** It also stores the loss on all rows, and reports that. The test was not run without the fix.
+**Fix.** It also stores the loss on all rows, and reports that. The test fails on bcc05fe3.
 
 **Cost.** One more scan where nothing is published yet.

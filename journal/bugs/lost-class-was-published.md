@@ -11,6 +11,6 @@
 
 **Cause.** Only the mean loss was compared, of which that class made 2%.
 
-**Fix.** [The rows of each class are compared with those of the published version's night](../measuring-a-night.md#without-held-out-rows), with or without a holdout. The test was not run without the fix.
+**Fix.** [The rows of each class are compared with those of the published version's night](../measuring-a-night.md#without-held-out-rows), with or without a holdout. The test fails on bcc05fe3.
 
 **Cost.** A class that rightly goes needs one `PUBLISH`. Classes after the 512th are not watched.

@@ -11,6 +11,6 @@
 
 **Cause.** It was scored on kept rows that had hours.
 
-**Fix.** [It reads the published version's tables through its own query](../measuring-a-night.md#two-definitions). The test was not run without the fix.
+**Fix.** [It reads the published version's tables through its own query](../measuring-a-night.md#two-definitions). The first test fails on bcc05fe3.
 
 **Cost.** After such a refit, up to four more scans of the held-out rows. Without an `id`, or if the old query no longer runs, the owner must publish once.

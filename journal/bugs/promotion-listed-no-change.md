@@ -11,6 +11,6 @@
 
 **Cause.** It listed only new classes and newly needed columns.
 
-**Fix.** `DefinitionChanges` compares two definitions, for `PROMOTE`, `RESTORE VERSION` and the options of `REFIT`. The test was not run without the fix.
+**Fix.** `DefinitionChanges` compares two definitions, for `PROMOTE`, `RESTORE VERSION` and the options of `REFIT`. The test fails on bcc05fe3.
 
 **Cost.** `RESTORE VERSION` now returns a row.

@@ -11,6 +11,6 @@
 
 **Cause.** With no old side to run, a view counted as unchanged. Dates were no part of any digest.
 
-**Fix.** Views are compared with those that the version recorded, and [dates count below a sum](../measuring-a-night.md#a-refit). The test was not run without the fix.
+**Fix.** Views are compared with those that the version recorded, and [dates count below a sum](../measuring-a-night.md#a-refit). The first test fails on bcc05fe3.
 
 **Cost.** Any change of a view over attached tables withholds the next refit.

@@ -11,6 +11,6 @@
 
 **Cause.** A column counted as unchanged unless its formula differed, and that left out how rows are chosen and grouped.
 
-**Fix.** [It is unchanged only by proof, or by its values in all rows](../measuring-a-night.md#a-refit). The test was not run without the fix.
+**Fix.** [It is unchanged only by proof, or by its values in all rows](../measuring-a-night.md#a-refit). The test fails on bcc05fe3.
 
 **Cost.** A refit whose query chooses other rows joins the two queries. One that moves the dates of a sum, or follows a new filter in a view, is no longer published. Two cases of `VerdictsTest` that expected that were changed.

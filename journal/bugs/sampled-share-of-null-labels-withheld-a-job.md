@@ -11,6 +11,6 @@
 
 **Cause.** Its exact share was compared with that of the fit's sample.
 
-**Fix.** A model records the size of that sample. Until a version is published, whose share is counted as tonight's is, six standard errors are allowed for. The test was not run without the fix.
+**Fix.** A model records the size of that sample. Until a version is published, whose share is counted as tonight's is, six standard errors are allowed for. The test fails on bcc05fe3.
 
 **Cost.** A first night may have up to half a point more NULL labels unnoticed. A model of format 5 has no such record, and may still need one `PUBLISH`.

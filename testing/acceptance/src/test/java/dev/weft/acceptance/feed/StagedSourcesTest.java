@@ -296,6 +296,20 @@ final class StagedSourcesTest {
     }
 
     @Test
+    void anIdThatAnArrayMultipliesIsCounted() {
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE TABLE pallets AS SELECT id, x, late, 1 AS pieces FROM shipments");
+            create(
+                    sql,
+                    ", id = 'id') AS SELECT id, x, t, piece, late FROM pallets LEFT%s CROSS JOIN UNNEST(sequence(1, pieces)) u(piece)"
+                            .formatted(OF_SHIPMENT));
+            sql.execute("INSERT INTO pallets VALUES ('huge', 0, NULL, 3000)");
+            sql.execute("TRAIN MODEL m TO VERSION 1");
+            assertThat(objection(sql)).contains("20.0% of the rows for a NULL label");
+        }
+    }
+
+    @Test
     void equalRowsWithoutAnIdAreFedWhole() {
         String source = "(SELECT id, x, t, late FROM visits LEFT%s)".formatted(OF_SHIPMENT);
         String model = LARGE_BATCHES + ", id = 'id') AS SELECT * FROM " + source;

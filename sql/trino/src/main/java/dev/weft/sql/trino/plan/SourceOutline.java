@@ -11,6 +11,7 @@ import io.trino.sql.planner.plan.JoinNode;
 import io.trino.sql.planner.plan.JoinType;
 import io.trino.sql.planner.plan.PlanNode;
 import io.trino.sql.planner.plan.UnionNode;
+import io.trino.sql.planner.plan.UnnestNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -43,10 +44,18 @@ final class SourceOutline {
         if (joins.stream()
                 .flatMap(join -> join.getCriteria().stream())
                 .noneMatch(clause -> Twins.occurIn(clause.getLeft().type()))) {
-            findChoices(source, choosing);
+            if (!unnestsRows(source)) {
+                findChoices(source, choosing);
+            }
             joins.forEach(this::findLinks);
             findPartitions(source);
         }
+    }
+
+    /** No count of a table's keys shows that a long array makes an id busy, so such a source must be seen whole. */
+    private static boolean unnestsRows(PlanNode node) {
+        return node instanceof UnnestNode
+                || (!KeyTracer.mergesEachKey(node) && node.getSources().stream().anyMatch(SourceOutline::unnestsRows));
     }
 
     private void findBranches(PlanNode node) {
