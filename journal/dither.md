@@ -44,7 +44,19 @@ The means are 1.21, 0.97 and 0.98. Dithered readings scatter about twice as far 
 | 2,048 wide, as in `desk`, to the nearest | 1.01 | 1.30 | 1.82 | 1.88 | | 0.0334 |
 | Dithered | 0.97 | 0.93 | 0.85 | 0.86 | 0.90 | 0.0322 |
 
-**The last row is 10 to 15% too low,** although its loss kept falling. Scoring those weights in float32 gave 0.88. That size has no run in float32, so we cannot say whether the dither's noise has a part in it.
+**The last row is 10 to 15% too low,** although its loss kept falling. Scoring those weights in float32 gave 0.88. So we ran a control on bcc05fe3, on an AMD EPYC Zen 5: the same network on 20 million rows of five numbers, with a label of 0.55%. A constant's loss is 0.0319.
+
+| Eleven layers of 2,048 | Seed | Step 200 | 300 | 400 | 500 | Last loss |
+|---|--:|--:|--:|--:|--:|--:|
+| Float32 | 1 | 0.91 | 0.92 | 0.93 | 0.95 | 0.0297 |
+| Float32 | 2 | 0.90 | 0.92 | 0.91 | 0.93 | 0.0298 |
+| Float32 | 3 | 0.93 | 0.91 | 0.93 | 0.92 | 0.0297 |
+| Dithered | 1 | 0.94 | 0.89 | 0.92 | 0.91 | 0.0297 |
+| Dithered | 2 | 0.93 | 0.92 | 0.92 | 0.91 | 0.0298 |
+| Dithered | 3 | 0.91 | 0.89 | 0.89 | 0.92 | 0.0296 |
+
+The means are 0.92 in float32 and 0.91 in 8 bits, and the losses are level. **So the 8 bits explain about one point of nine, which is within the seeds' scatter, and float32 is too low as well.** Three of the twelve 8-bit readings miss by over a tenth, and one of float32's.
+The cause is in the recipe, presumably [the average of noisy logits](drawing-by-class.md#few-rare-rows-in-a-batch). With 22 rare rows in a batch the model is not calibrated, which would cost it a second forward pass. That is not mended.
 
 ## What it costs
 

@@ -77,6 +77,6 @@ All have the calibration too, and we did not measure the changes apart in Weft.
 
 ## What is left
 
-- Categories have no remedy. With five positives each, the last row is worse than a constant after ten epochs.
+- [Categories have no remedy](bugs/categories-tell-rare-rows-apart.md). With five positives each, the last row is worse than a constant after ten epochs.
 - Words with 255 rows or more are never hidden from a model that is drawn by class, since its counters stop there.
 - The tables of the benchmarks were not run again. Of those, only lending_club has a label under a tenth.

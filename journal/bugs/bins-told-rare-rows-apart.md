@@ -10,6 +10,6 @@
 
 **Cause.** The number and height of the bins went by all rows, which gave 2,048 bins to 1,600 positives.
 
-**Fix.** They go by the rows of the smallest class. [Rare rows](../rare-rows.md) has the figures.
+**Fix.** They go by the rows of the smallest class. [Rare rows](../rare-rows.md) has the figures. The test fails on bcc05fe3.
 
 **Cost.** Common classes beside a rare one get the coarser bins too. Stored models keep their bins.

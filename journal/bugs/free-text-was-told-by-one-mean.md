@@ -10,6 +10,6 @@
 
 **Cause.** How often a text repeats was taken as the rows over the different values, which one common value inflates. Enough words made up for any repetition.
 
-**Fix.** It is now the mean count in a sample of the different values, without the commonest few. Above ten, a text is a key.
+**Fix.** It is now the mean count in a sample of the different values, without the commonest few. Above ten, a text is a key. The test fails on bcc05fe3.
 
 **Cost.** A fit keeps 256 counts for each column of text or keys. Stored models keep their encodings.

@@ -10,6 +10,6 @@
 
 **Cause.** Only models that were not drawn by class were calibrated. The others were to get a lower rate, but only if all their smaller classes together were rare.
 
-**Fix.** Both kinds are calibrated. [Rare rows](../rare-rows.md) has the figures. A class that becomes rare later still needs a refit, and a model without an average has no calibration.
+**Fix.** Both kinds are calibrated. [Rare rows](../rare-rows.md) has the figures. A class that becomes rare later still needs a refit, and a model without an average has no calibration. The test fails on bcc05fe3.
 
 **Cost.** A second forward pass, for models with under four rows of some class in a batch.

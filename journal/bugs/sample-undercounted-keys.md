@@ -13,4 +13,7 @@
 
 **Fix.** `DistinctCount` finds how many equally common keys would have given that sample. If it sees no repeats beyond its own error, it takes the source to have none.
 
-**Cost.** Uneven keys are still counted too low. Keys that repeat too seldom for the sample to show are counted too high.
+An independent test of bcc05fe3 (N218) listed that this still miscounted uneven keys: one common value made all the others seem to repeat. So the estimate now goes only by the keys that the sample has once and twice, and the report says "or more that the sample missed".
+`DistinctCountTest` shows it, and was not run without the fix.
+
+**Cost.** A long tail of keys is still counted too low, which no sample can avoid. Keys that repeat too seldom for the sample to show are counted too high.

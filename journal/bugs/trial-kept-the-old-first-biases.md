@@ -10,6 +10,6 @@
 
 **Cause.** `CREATE MODEL` chooses both from those options, and prints neither. A trial only changed the options.
 
-**Fix.** `ModelDefinition.startingAfresh` makes the choice for new models, trials, and refits before the first training.
+**Fix.** `ModelDefinition.startingAfresh` makes the choice for new models, trials, and refits before the first training. The test's case of the optimizer fails on bcc05fe3. Its other two need a calibration that the model did not have there.
 
 **Cost.** A search reads the encoding for each trial.

@@ -10,6 +10,6 @@
 
 **Cause.** Adam moves the vector of a word that has no positive as fast as that of a word with hundreds. And a word counted as rare by all its rows.
 
-**Fix.** With a rare class, vectors get a large epsilon, and `rare_key_rows` goes by that class. [Rare rows](../rare-rows.md) has the figures.
+**Fix.** With a rare class, vectors get a large epsilon, and `rare_key_rows` goes by that class. [Rare rows](../rare-rows.md) has the figures. The test fails on bcc05fe3.
 
 **Cost.** Vectors are learned more slowly. Stored models keep their recipe.

@@ -75,7 +75,7 @@ SELECT column_name, count(*) AS inputs, count_if(category LIKE 'z%') AS common F
 CREATE MODEL enc_bad WITH (label = 'size') AS SELECT CAST(ROW(kg) AS ROW(a DOUBLE)) AS nested, size FROM parcels;
 > ERROR: Column 'nested' of type row("a" double) cannot be a feature: cast it to a number, text or an array of either
 CREATE MODEL enc_bad WITH (label = 'size') AS SELECT repeat(REAL '1', 0) AS hollow, size FROM parcels WHERE id < 3;
-> ERROR: Column 'hollow' has a vector of 0 elements; the lengths allowed are 1 to 65536, unless you name it in the option series
+> ERROR: Column 'hollow' is always NULL or empty, so its length is unknown
 CREATE MODEL enc_bad WITH (label = 'weight') AS SELECT kg, size FROM parcels;
 > ERROR: The model needs a column 'weight', but there are only: kg, size
 CREATE MODEL enc_bad WITH (label = 'size') AS SELECT size FROM parcels;
@@ -116,10 +116,10 @@ CREATE MODEL enc_unbounded WITH (label = 'size', hidden = ARRAY[8], standardize 
 -- quiet
 TRAIN MODEL enc_unbounded FOR 1 ITERATION;
 CREATE VIEW overflowing AS SELECT 1e300 AS kg, size FROM parcels WHERE id = 2;
-SELECT prediction, probabilities FROM TABLE(predict('enc_unbounded', TABLE(overflowing), version => 1));
+SELECT prediction, probabilities FROM TABLE(predict('enc_unbounded', TABLE(overflowing), 1));
 > prediction | probabilities
 > NULL | [NaN, NaN, NaN]
-SELECT row_count, accuracy, log_loss, confusion_matrix FROM TABLE(evaluate('enc_unbounded', TABLE(overflowing), version => 1));
+SELECT row_count, accuracy, log_loss, confusion_matrix FROM TABLE(evaluate('enc_unbounded', TABLE(overflowing), 1));
 > row_count | accuracy | log_loss | confusion_matrix
 > 1 | 0.0 | NULL | [[0, 0, 0], [0, 0, 0], [0, 0, 0]]
 

@@ -11,9 +11,11 @@ import java.util.Optional;
  */
 final class Int8Precision implements Program {
     private final Program mixed;
+    private final boolean fixedGrid;
     private final IdentityHashMap<Step, Step> steps = new IdentityHashMap<>();
 
-    Int8Precision(Program exact) {
+    Int8Precision(Program exact, boolean fixedGrid) {
+        this.fixedGrid = fixedGrid;
         this.mixed = new MixedPrecision(exact);
     }
 
@@ -21,7 +23,8 @@ final class Int8Precision implements Program {
     public synchronized Step step(long iteration) {
         return steps.computeIfAbsent(
                 mixed.step(iteration),
-                step -> IntegerStep.of(IntegerProducts.withIntegerTiles(step), IntegerProducts.ofTraining(step)));
+                step -> IntegerStep.of(
+                        IntegerProducts.withIntegerTiles(step), IntegerProducts.ofTraining(step, fixedGrid)));
     }
 
     @Override

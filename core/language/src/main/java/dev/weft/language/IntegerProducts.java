@@ -55,6 +55,11 @@ public final class IntegerProducts {
 
     /** The summation of each integer product, by its position in the step. Sums over the batch are dithered. */
     public static SortedMap<Integer, Summation> ofTraining(Step step) {
+        return ofTraining(step, /* fixedGrid= */ false);
+    }
+
+    /** @param fixedGrid whether errors have the grid of a small batch in any batch, with its room for large ones */
+    static SortedMap<Integer, Summation> ofTraining(Step step, boolean fixedGrid) {
         BitSet forward = forwardPass(step);
         SortedMap<Integer, Summation> summations = ofScoring(step);
         summations.replaceAll((id, ordered) -> {
@@ -65,7 +70,7 @@ public final class IntegerProducts {
             int terms = terms(product, step.operators());
             int finest = forward.get(id)
                     ? FINEST_EXPONENT_OF_VALUES
-                    : finestExponentOfErrors(product.shape().rows());
+                    : finestExponentOfErrors(fixedGrid ? 1 : product.shape().rows());
             return terms > ORDERED_TERMS_MAX ? Summation.inAnyOrder(ordered.left(), Grid.of(terms, finest)) : ordered;
         });
         return summations;

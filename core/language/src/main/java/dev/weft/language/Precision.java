@@ -9,10 +9,15 @@ public enum Precision {
     INT8;
 
     public Program applyTo(Program program) {
+        return applyTo(program, /* fixedGrid= */ false);
+    }
+
+    /** @param fixedGrid whether the grid of 8-bit errors does not get finer with the batch, as before format 5 */
+    public Program applyTo(Program program, boolean fixedGrid) {
         return switch (this) {
             case FLOAT32 -> program;
             case MIXED -> new MixedPrecision(program);
-            case INT8 -> new Int8Precision(program);
+            case INT8 -> new Int8Precision(program, fixedGrid);
         };
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.language;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.language.compile.ProgramCompiler;
+import dev.weft.tensor.Grid;
 import dev.weft.tensor.Matrix;
 import dev.weft.tensor.Rect;
 import dev.weft.tensor.Span;
@@ -127,6 +128,22 @@ final class Int8PrecisionTest {
                 .allSatisfy(slot -> assertThat(distance(actual.get(slot), expected.get(slot))
                                 / distance(before.get(slot), expected.get(slot)))
                         .isBetween(0.002, errorMax));
+    }
+
+    @Test
+    void aFixedGridKeepsItsRoomInALargeBatch() {
+        assertThat(gridsOf(4096, true)).isEqualTo(gridsOf(128, false)).isNotEqualTo(gridsOf(4096, false));
+    }
+
+    private static List<Grid> gridsOf(int rows, boolean fixed) {
+        Program program = ProgramCompiler.bind(
+                NETWORK.replace("300", "4200").formatted(128, "relu(z[i][l])"),
+                new Signature(rows, FEATURES, CLASSES, 7, Map.of()));
+        return Precision.INT8.applyTo(program, fixed).step(1).operators().stream()
+                .flatMap(operator -> operator instanceof Operator.Product product
+                        ? Stream.of(product.summation().grid())
+                        : Stream.empty())
+                .toList();
     }
 
     /** The sizes are those of the main job, for a row to which a rare label was given one chance in 20,000. */

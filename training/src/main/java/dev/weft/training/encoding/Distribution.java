@@ -8,6 +8,7 @@ import dev.weft.tensor.SplitMix;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * How the fitted rows were spread over some buckets of a column's values. The first bucket is for the rows without a value.
@@ -15,25 +16,36 @@ import java.util.Objects;
  * @param cuts where a number passes from one bucket into the next. Without any, a value's hash chooses its bucket
  * @param common the rows of each of the commonest categories, which may share a bucket
  * @param amounts of each of a map's common terms
+ * @param keys is present for an embedded column, unless an older release fitted it
  */
 public record Distribution(
         List<Double> cuts,
         List<Long> counts,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> common,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Amounts> amounts) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Amounts> amounts,
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<KeySlice> keys) {
     /** So many numbers, and what would standardise them. */
     public record Amounts(Feature.Scaling standard, long count) {}
+
+    /**
+     * All the fitted keys whose {@linkplain KeyEncoder#keyOf hashes} go up to some limit, which are a fair sample.
+     *
+     * @param uses how often those occurred
+     * @param once how many of them occurred once
+     */
+    public record KeySlice(long limit, List<Long> known, long uses, long once) {}
 
     /** There are so many that two common values seldom share one. */
     public static final int HASH_BUCKETS = 257;
 
     public Distribution(List<Double> cuts, List<Long> counts) {
-        this(cuts, counts, Map.of(), Map.of());
+        this(cuts, counts, Map.of(), Map.of(), Optional.empty());
     }
 
     public Distribution {
         common = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(common, Map.of()));
         amounts = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(amounts, Map.of()));
+        keys = Objects.requireNonNullElse(keys, Optional.empty());
         checkArgument(
                 counts.size() == (cuts.isEmpty() ? HASH_BUCKETS : cuts.size() + 2)
                         && counts.stream().allMatch(count -> count >= 0),

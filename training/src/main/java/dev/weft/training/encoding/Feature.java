@@ -241,6 +241,11 @@ public sealed interface Feature {
         }
 
         @Override
+        public Cells view(Cells cells) {
+            return new VectorCells(cells);
+        }
+
+        @Override
         public boolean readsVectors() {
             return true;
         }

@@ -166,7 +166,10 @@ public final class FeatureEncoder {
                 };
             case Feature.Moment moment ->
                 (cells, row, into, offset) -> moment.expand(cells.numberOrNaN(row), into, offset);
-            case Feature.Vector vector -> vectorWriter(vector);
+            case Feature.Vector vector -> {
+                Writer elements = vectorWriter(vector);
+                yield (cells, row, into, offset) -> elements.write(vector.view(cells), row, into, offset);
+            }
             case Feature.Series series -> {
                 Writer summaries = vectorWriter(series.summaries());
                 yield (cells, row, into, offset) -> summaries.write(series.view(cells), row, into, offset);

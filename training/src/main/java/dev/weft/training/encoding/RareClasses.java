@@ -1,6 +1,7 @@
 package dev.weft.training.encoding;
 
 import dev.weft.training.encoding.PredictionTarget.ClassSize;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,19 @@ public final class RareClasses {
     private static final int HEAVY = 6;
 
     private RareClasses() {}
+
+    /** Their positions. None is known to be rare if an older release fitted the classes. */
+    public static BitSet of(PredictionTarget target) {
+        BitSet rare = new BitSet();
+        if (target instanceof PredictionTarget.Classes classes) {
+            List<ClassSize> sizes = classes.fitted();
+            double average = sizes.stream().mapToLong(ClassSize::rows).average().orElse(0);
+            IntStream.range(0, sizes.size())
+                    .filter(at -> SMALLER_BY * sizes.get(at).rows() < average)
+                    .forEach(rare::set);
+        }
+        return rare;
+    }
 
     /** For how much a row counts where a network's capacity is sized by rows. It is 1 unless some class is rare. */
     public static double worthOfARow(PredictionTarget target) {
@@ -50,12 +64,11 @@ public final class RareClasses {
         }
         int commonest = sizes.indexOf(Collections.max(sizes, Comparator.comparingLong(ClassSize::rows)));
         double usual = classes.weights().get(commonest) * sizes.get(commonest).meanWeight();
-        double average = sizes.stream().mapToLong(ClassSize::rows).average().orElseThrow();
+        BitSet rare = of(classes);
         List<Double> boosts = IntStream.range(0, sizes.size())
                 .mapToObj(at -> {
                     double boost = classes.weights().get(at) * sizes.get(at).meanWeight() / usual;
-                    boolean rare = SMALLER_BY * sizes.get(at).rows() < average;
-                    return rare && boost > HEAVY && Float.isFinite((float) boost) ? boost : 1;
+                    return rare.get(at) && boost > HEAVY && Float.isFinite((float) boost) ? boost : 1;
                 })
                 .toList();
         return boosts.stream().allMatch(boost -> boost == 1) ? List.of() : boosts;

@@ -12,7 +12,8 @@ import java.util.Set;
 
 /** A cache of the programs that were bound last, in a bounded part of the heap. */
 final class BoundPrograms {
-    record Text(String program, Signature signature, Optimization optimization, Precision precision) {}
+    record Text(
+            String program, Signature signature, Optimization optimization, Precision precision, boolean fixedGrid) {}
 
     private record Bound(Program program, Set<String> optimizerState) {}
 
@@ -54,7 +55,9 @@ final class BoundPrograms {
                 PlanningWatchdog.JOB_TIME_MAX,
                 () -> new Bound(
                         text.precision()
-                                .applyTo(ProgramCompiler.bind(text.program(), text.signature(), text.optimization())),
+                                .applyTo(
+                                        ProgramCompiler.bind(text.program(), text.signature(), text.optimization()),
+                                        text.fixedGrid()),
                         ProgramCompiler.optimizerState(text.program(), text.optimization())));
     }
 

@@ -248,7 +248,8 @@ public record Model(String name, String id, Instant createdAt, ModelDefinition d
                 definition.program(),
                 signature,
                 options().optimization().orElse(ProgramCompiler.PLAIN_DESCENT),
-                options().precision());
+                options().precision(),
+                definition.fixedGrid());
     }
 
     /** The families of state that the optimizer adds to the program's own. */

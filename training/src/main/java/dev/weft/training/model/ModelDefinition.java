@@ -1,6 +1,7 @@
 package dev.weft.training.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.weft.language.Precision;
 import dev.weft.language.network.ClassShares;
 import dev.weft.language.syntax.ProgramParser;
 import dev.weft.training.encoding.Encoding;
@@ -20,6 +21,7 @@ import java.util.Optional;
  * @param evenTies whether all tables that tie for the maximum of a union get equal shares of its gradient. A model that is older
  *     than this rule goes on to share it out in pairs
  * @param precisionByWidth whether nobody has named the precision, so that it is chosen again for other layers
+ * @param fixedGrid whether it had 8 bits before format 5, and nobody has named its precision since. Its errors may need the room that they had then
  */
 public record ModelDefinition(
         ModelOptions options,
@@ -27,7 +29,8 @@ public record ModelDefinition(
         String program,
         Optional<String> transform,
         boolean evenTies,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean precisionByWidth) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean precisionByWidth,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fixedGrid) {
     /** A name that no column of a user's has. */
     public static final String HELD_OUT = "$held out 9c4e71b0";
 
@@ -44,11 +47,11 @@ public record ModelDefinition(
         }
         ModelOptions checked = ModelOptions.from(given, ownProgram.isPresent());
         return new ModelDefinition(
-                checked, source, ownProgram.or(checked::expansion).orElseThrow(), Optional.empty(), true, false);
+                checked, source, ownProgram.or(checked::expansion).orElseThrow(), Optional.empty(), true, false, false);
     }
 
     public ModelDefinition transforming(Optional<String> selectList) {
-        return new ModelDefinition(options, source, program, selectList, evenTies, precisionByWidth);
+        return new ModelDefinition(options, source, program, selectList, evenTies, precisionByWidth, fixedGrid);
     }
 
     /**
@@ -133,7 +136,7 @@ public record ModelDefinition(
         ModelOptions started =
                 options.startingAt(atZero ? ClassShares.UNKNOWN : ClassShares.of(classes.fittedWeights()), calibrated);
         return new ModelDefinition(
-                started, source, started.expansion().orElseThrow(), transform, evenTies, precisionByWidth);
+                started, source, started.expansion().orElseThrow(), transform, evenTies, precisionByWidth, fixedGrid);
     }
 
     private ModelDefinition withOption(String name, Object value) {
@@ -159,7 +162,8 @@ public record ModelDefinition(
                 sameNetwork ? program : altered.expansion().orElseThrow(),
                 transform,
                 evenTies,
-                precisionByWidth && !changes.containsKey("precision"));
+                precisionByWidth && !changes.containsKey("precision"),
+                fixedGrid && !changes.containsKey("precision"));
     }
 
     /** This definition with other options for its network or its optimizer, which the state of its versions may not suit. */
@@ -174,25 +178,33 @@ public record ModelDefinition(
                 changed.expansion().orElse(program),
                 transform,
                 evenTies,
-                precisionByWidth && !changes.containsKey("precision"));
+                precisionByWidth && !changes.containsKey("precision"),
+                fixedGrid && !changes.containsKey("precision"));
     }
 
     /** This definition with another query and transform, and with other options for its inputs. */
     public ModelDefinition refitted(SourceQuery query, Optional<String> selectList, Map<String, Object> changes) {
         ModelOptions.requireRefittable(changes.keySet());
         ModelDefinition changed = reshaped(changes);
-        return new ModelDefinition(changed.options, query, changed.program, selectList, evenTies, precisionByWidth);
+        return new ModelDefinition(
+                changed.options, query, changed.program, selectList, evenTies, precisionByWidth, fixedGrid);
     }
 
     /** This definition, ready to train on. Before format 5, a standard network's text divided each batch by its own weights. */
     ModelDefinition renewed() {
         String text = options.expansion().filter(_ -> options.weighsRows()).orElse(program);
-        return new ModelDefinition(options, source, text, transform, evenTies, precisionByWidth);
+        return new ModelDefinition(options, source, text, transform, evenTies, precisionByWidth, fixedGrid);
+    }
+
+    /** A definition from before format 5, with the grid for errors that it was trained on. */
+    ModelDefinition keepingItsGrid() {
+        return new ModelDefinition(
+                options, source, program, transform, evenTies, precisionByWidth, options.precision() == Precision.INT8);
     }
 
     ModelDefinition withPrecisionByWidth(String precision) {
         return new ModelDefinition(
-                options.altered(Map.of("precision", precision)), source, program, transform, evenTies, true);
+                options.altered(Map.of("precision", precision)), source, program, transform, evenTies, true, false);
     }
 
     /** Whether the two differ only in options that leave the shape and the meaning of the state as they are. */
@@ -212,7 +224,8 @@ public record ModelDefinition(
                 text,
                 transform,
                 evenTies,
-                precisionByWidth);
+                precisionByWidth,
+                fixedGrid);
     }
 
     private static void refuseOptimizerOptions(Map<String, Object> given) {
@@ -226,7 +239,8 @@ public record ModelDefinition(
 
     /** The same definition, whose query runs with another user's rights. */
     public ModelDefinition ownedBy(String user) {
-        return new ModelDefinition(options, source.runAs(user), program, transform, evenTies, precisionByWidth);
+        return new ModelDefinition(
+                options, source.runAs(user), program, transform, evenTies, precisionByWidth, fixedGrid);
     }
 
     /** The query that a job runs: the model's own, without the rows that a holdout's condition picks, and then transformed. */

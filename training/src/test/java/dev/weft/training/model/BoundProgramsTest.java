@@ -19,7 +19,7 @@ final class BoundProgramsTest {
     private static final BoundPrograms.Text TEXT = new BoundPrograms.Text(
             """
             w[0] AS (SELECT r, c, m FROM TABLE(random_blocks(4, 4))),
-            w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()), ProgramCompiler.PLAIN_DESCENT, Precision.FLOAT32);
+            w[i:1...] AS (SELECT r, c, tanh(m) AS m FROM w[i-1])""", new Signature(4, 1, 0, 7, Map.of()), ProgramCompiler.PLAIN_DESCENT, Precision.FLOAT32, false);
 
     @Test
     void aBindingThatIsCancelledFailsNobodyElse() throws Exception {

@@ -52,6 +52,10 @@ final class MovingDataTest {
         true  | ARRAY[sin(id), cos(id)]                  | ARRAY[sin(id), IF(id % 3 > 0, cos(id))]   | true
         true  | ARRAY[sin(id), IF(id % 3 > 0, cos(id))]  | ARRAY[cos(id), IF(id % 3 < 2, sin(id))]   | false
         true  | ARRAY[sin(id), IF(id % 3 > 0, cos(id))]  | ARRAY[sin(id), cos(id)]                   | true
+        true  | ARRAY[sin(id), cos(id)]                  | ARRAY[sin(id), 0]                         | true
+        true  | ARRAY[sin(id), cos(id)]                  | ARRAY[10 * sin(id), cos(id)]              | true
+        false | ARRAY[sin(id), cos(id)]                  | ARRAY[sin(id), 2 * cos(id)]               | true
+        true  | ARRAY[sin(id), IF(id = 7, 1e9, cos(id))] | ARRAY[cos(id), IF(id = 9, 1e9, sin(id))]  | false
         true  | ARRAY[sin(id), 0]                        | ARRAY[sin(id), 7]                         | true
         true  | ARRAY[sin(id), 0.1]                      | CAST(ARRAY[cos(id), 0.1] AS array(real))  | false
         false | ARRAY[sin(id), 10 + cos(id)]             | ARRAY[sin(id), 50 + 1.8 * cos(id)]        | true
@@ -69,6 +73,39 @@ final class MovingDataTest {
                 row(sql, "SELECT * FROM TABLE(drift('outdated', TABLE(SELECT %s AS x FROM ids), 1))".formatted(later));
         assertThat(found.get("drifted")).isEqualTo(drifted);
         assertThat(found.get("drift") == null).isEqualTo(drifted == null);
+    }
+
+    /** Each of 20,000 keys has three rows, unless every row has its own. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        n % 20000        | n % 20000 + 20000                     | true
+        n % 20000        | n % 20000 + IF(n % 5 = 0, 20000, 0)   | true
+        ARRAY[n % 20000] | ARRAY[n % 20000 + 20000]              | true
+        n % 20000        | n * 7 % 20000                         | false
+        n                | n + 60000                             | false
+        n                | n                                     | false""")
+    void driftSeesKeysThatAreNew(String fitted, String later, boolean drifted) {
+        String rows = "SELECT %s AS x, n %% 2 AS y FROM TABLE(sequence(1, 60000)) t(n)";
+        sql.run("CREATE OR REPLACE MODEL outdated WITH (label = 'y', hidden = ARRAY[], embed = ARRAY['x']) AS "
+                + rows.formatted(fitted));
+        sql.run("TRAIN MODEL outdated FOR 1 ITERATION");
+        assertThat(sql.value(
+                        "SELECT drifted FROM TABLE(drift('outdated', TABLE(%s), 1))".formatted(rows.formatted(later))))
+                .isEqualTo(drifted);
+    }
+
+    @Test
+    void anEmptyArrayAmongVectorsCountsAsNull() {
+        String create =
+                "CREATE OR REPLACE MODEL outdated WITH (label = 'y', hidden = ARRAY[4]) AS SELECT IF(id = 7, %s, ARRAY[sin(id), cos(id)]) AS x, id %% 2 AS y FROM ids";
+        Object withNull = sql.rows(create.formatted("NULL")).getFirst();
+        assertThat(sql.rows(create.formatted("ARRAY[]")).getFirst()).isEqualTo(withNull);
+        sql.run("TRAIN MODEL outdated FOR 1 EPOCH WITH (publish = false)");
+        String input = "'outdated', TABLE(SELECT * FROM (VALUES CAST(ARRAY[] AS array(double)), NULL) t(x)), 9";
+        assertThat(sql.longValue("SELECT count(DISTINCT prediction) FROM TABLE(predict(%s))".formatted(input)))
+                .isOne();
+        assertThat(sql.longValue("SELECT row_count FROM TABLE(drift(%s))".formatted(input)))
+                .isEqualTo(2);
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,6 +117,14 @@ final class RareRowsTest {
     }
 
     @Test
+    @KnownBug(value = "categories-tell-rare-rows-apart", failsWith = "beside a constant's")
+    void theCategoriesOfRareRowsAreNotLearnedByHeart() {
+        sql.run("CREATE VIEW depots AS SELECT *, 'k' || CAST(abs(id) % 250 AS varchar) AS depot FROM numbers");
+        train("depots", "a, b, c, d, depot, y", "", 10);
+        assertLearned("depots", 1);
+    }
+
+    @Test
     void firstTimeKeysGetTheirOwnRisk() {
         makeTable(
                 "orders",
@@ -131,11 +141,33 @@ final class RareRowsTest {
     /** The largest class is thinned, and the two others together are not rare. */
     @Test
     void aRareClassBesideAThinnedAndACommonOneIsPredictedAtItsRate() {
-        train("numbers", "a, b, c, d, IF(id % 800 = 0, 'lost', IF(c + 0.3 * d > 0.7, 'late', 'fine')) AS y", "", 2);
-        assertThat(
-                        sql.doubleValue(
-                                "SELECT avg(probabilities[3]) * 800 FROM TABLE(predict('scarce', TABLE(SELECT * FROM numbers WHERE id < 0)))"))
-                .isCloseTo(1, within(0.1));
+        makeTable(
+                "parcels",
+                400_000,
+                "%s AS a, %s AS b, %s AS c, %s AS d".formatted(normal(1), normal(2), normal(3), normal(4)),
+                "1 / (1 + exp(7.2 - 0.8 * a))");
+        train("parcels", "a, b, c, d, IF(y, 'gone', IF(c + 0.3 * d > 0.7, 'late', 'fine')) AS y", "", 2);
+        assertLearned("parcels", 1);
+    }
+
+    /** An input has about 90 rare rows, of which a uniform sample would have four. */
+    @Test
+    void importanceGoesByAllRareRows() {
+        makeTable(
+                "events",
+                450_000,
+                "%s AS a, %s AS b, %s AS c, %s AS d".formatted(normal(1), normal(2), normal(3), normal(4)),
+                "1 / (1 + exp(7.6 - 1.2 * a - 0.6 * b))");
+        train("events", "a, b, c, d, y", "", 1);
+        for (int part = 0; part < 5; part++) {
+            String input = "'scarce', TABLE(SELECT * FROM events WHERE id %% 5 = %d)".formatted(part);
+            List<List<Object>> found =
+                    sql.rows("SELECT column_name, loss FROM TABLE(feature_importance(%s)) ORDER BY importance DESC"
+                            .formatted(input));
+            assertThat(found).extracting(List::getFirst).startsWith("a", "b");
+            double loss = sql.doubleValue("SELECT log_loss FROM TABLE(evaluate(%s))".formatted(input));
+            assertThat((double) found.getFirst().get(1)).isCloseTo(loss, within(loss / 20));
+        }
     }
 
     @ParameterizedTest

@@ -27,6 +27,9 @@ public final class DriftMeter {
     /** With fewer fitted rows, like rows may well bring categories that were never seen. */
     private static final long ROWS_FOR_A_CATEGORY_MIN = 100;
 
+    /** More keys fill the buckets of a distribution evenly, whichever they are. */
+    private static final long KEYS_IN_BUCKETS_MAX = 2048;
+
     /** @param drift is empty if the values were not compared, for want of rows or of a record of the fitted ones, and nothing else is alarming */
     public record Finding(String column, Optional<Drift> drift) {}
 
@@ -130,7 +133,9 @@ public final class DriftMeter {
         if (distribution.isPresent()) {
             boolean bags = feature instanceof Feature.Bag || (feature instanceof Feature.Embedded keys && keys.bag());
             Distribution fitted = distribution.get();
-            gauges.add(new Gauge.Buckets(fitted, bags, asFloats));
+            boolean blurred = feature instanceof Feature.Embedded keys && keys.distinct() > KEYS_IN_BUCKETS_MAX;
+            gauges.add(new Gauge.Buckets(fitted, bags, asFloats, blurred));
+            fitted.keys().ifPresent(slice -> gauges.add(new NewKeys(slice, bags)));
             if (!fitted.common().isEmpty()) {
                 gauges.add(Gauge.Categories.of(
                         fitted.common(),

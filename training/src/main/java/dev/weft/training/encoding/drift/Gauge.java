@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** One comparison of a column with its fitted rows. What it gathers are sums of whole numbers, so the rows' order does not show. */
-sealed interface Gauge {
+interface Gauge {
     int sums();
 
     /** @param size of the page, of which only some rows count */
@@ -36,8 +36,9 @@ sealed interface Gauge {
      * Compares with a stored distribution.
      *
      * @param asFloats whether numbers and cuts are rounded first
+     * @param blurred whether the buckets have too many keys to show that those are others
      */
-    record Buckets(Distribution fitted, boolean bags, boolean asFloats) implements Gauge {
+    record Buckets(Distribution fitted, boolean bags, boolean asFloats, boolean blurred) implements Gauge {
         @Override
         public int sums() {
             return fitted.counts().size();
@@ -65,6 +66,11 @@ sealed interface Gauge {
         @Override
         public Drift driftOf(long[] sums) {
             return Drift.between(Longs.toArray(fitted.counts()), sums);
+        }
+
+        @Override
+        public boolean hasMeasured(long[] sums) {
+            return !blurred;
         }
     }
 
@@ -159,7 +165,7 @@ sealed interface Gauge {
     }
 
     /**
-     * Compares each element of the vectors that are not NULL, by its {@linkplain Means mean} and by how often it is missing. The last sum counts those vectors.
+     * Compares each element of the vectors that are not NULL, by its {@linkplain Means mean}, its variance and how often it is missing. The last sum counts those vectors.
      *
      * @param known the elements for which the fitted rows are on record
      */
@@ -174,7 +180,7 @@ sealed interface Gauge {
             Set<Integer> flagged = Set.copyOf(vector.flagged());
             return new Elements(
                     own,
-                    new ElementSpread(vectors, List.of(), List.of()),
+                    new ElementSpread(vectors, List.of(), List.of(), List.of()),
                     element -> !flagged.contains(element)
                             && !own.get(element).isConstant()
                             && own.get(element).low() > -Double.MAX_VALUE);
@@ -221,6 +227,13 @@ sealed interface Gauge {
                 if (present > 0 && !standard.isRaw() && (known.test(element) || !standard.isConstant())) {
                     worst = worst.orWorse(Means.driftOf(sums, element, present));
                 }
+                if (present > 0
+                        && sums[3 * element] > 0
+                        && !standard.isConstant()
+                        && element < fitted.variances().size()) {
+                    worst = worst.orWorse(Means.driftOfSpread(
+                            sums, element, standard, fitted.variances().get(element), present));
+                }
             }
             return worst;
         }
@@ -228,6 +241,7 @@ sealed interface Gauge {
         @Override
         public boolean hasMeasured(long[] sums) {
             return sums[sums.length - 1] > 0
+                    && !fitted.variances().isEmpty()
                     && IntStream.range(0, standards.size())
                             .allMatch(element -> known.test(element)
                                     && !standards.get(element).isRaw());
@@ -241,6 +255,12 @@ sealed interface Gauge {
     record Means(Scaling standard, long fittedRows) implements Gauge {
         private static final double DEVIATIONS_MAX = 64;
         private static final double UNIT = 256;
+
+        /** A smaller one is lost in the rounding of the sums. */
+        private static final double VARIANCE_MIN = 0.02;
+
+        /** A bound lies at least so many times as far out as the fitted numbers do. */
+        private static final double BOUND_IN_EXTREMES = 1.5;
 
         @Override
         public int sums() {
@@ -281,6 +301,22 @@ sealed interface Gauge {
             double mean = sums[3 * element + 1] / UNIT / count;
             double variance = Math.max(1, sums[3 * element + 2] / UNIT / count - mean * mean);
             return Drift.of(mean * mean, mean * mean / (variance / count + 1.0 / fittedCount), 1, sums.length / 3);
+        }
+
+        /** The index is that of two normal distributions. No tail makes a square vary by more than its mean times the largest square. */
+        private static Drift driftOfSpread(
+                long[] sums, int element, Scaling standard, double fittedVariance, long fittedCount) {
+            long count = sums[3 * element];
+            double mean = sums[3 * element + 1] / UNIT / count;
+            double now = Math.max(VARIANCE_MIN, sums[3 * element + 2] / UNIT / count - mean * mean);
+            double before = Math.max(VARIANCE_MIN, fittedVariance);
+            double extreme = Math.min(
+                    DEVIATIONS_MAX, Math.max(-standard.apply(standard.low()), standard.apply(standard.high())));
+            double noise = Math.pow(extreme / BOUND_IN_EXTREMES, 2)
+                    * Math.max(now, before)
+                    * (1.0 / count + 1.0 / fittedCount);
+            return Drift.of(
+                    (now / before + before / now) / 2 - 1, (now - before) * (now - before) / noise, 1, sums.length / 3);
         }
     }
 }

@@ -107,7 +107,11 @@ public record ColumnReporter(SourceProfile profile, Map<Integer, Long> knownCoun
         return new ColumnReport(
                 column(position),
                 "feature",
-                describe(feature),
+                describe(feature)
+                        + (feature instanceof Feature.Embedded
+                                        && profile.summary(position).keys().mayMissKeys()
+                                ? ", or more that the sample missed"
+                                : ""),
                 inputsOf(feature),
                 nullShare(position),
                 otherShare,

@@ -10,8 +10,10 @@ import dev.weft.training.encoding.SampleWeights;
 import dev.weft.training.encoding.SeriesCells;
 import dev.weft.training.encoding.SourceColumn;
 import dev.weft.training.encoding.SourceColumn.Kind;
+import dev.weft.training.encoding.VectorCells;
 import dev.weft.training.encoding.WordCells;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -100,6 +102,9 @@ public record ColumnRoles(
     /** A page with its columns as they are {@linkplain #viewed summed up}. */
     RowPage view(RowPage page) {
         List<Cells> cells = new ArrayList<>(page.columns());
+        Arrays.stream(features())
+                .filter(column -> columns.get(column).kind() == Kind.VECTOR && !embedded.contains(column))
+                .forEach(column -> cells.set(column, new VectorCells(page.column(column))));
         texts.forEach(column -> cells.set(column, new WordCells(page.column(column))));
         series.forEach(column -> cells.set(column, new SeriesCells(page.column(column), channelsOf(column))));
         return new RowPage(page.size(), cells);

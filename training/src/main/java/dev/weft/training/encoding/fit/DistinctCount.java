@@ -1,6 +1,7 @@
 package dev.weft.training.encoding.fit;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.training.encoding.Distribution;
 
 /**
  * Estimates how many different keys a column has, within a few percent: HyperLogLog (Flajolet and others, 2007). Its state
@@ -9,9 +10,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 final class DistinctCount {
     private static final int INDEX_BITS = 10;
     private static final int REGISTERS = 1 << INDEX_BITS;
-
-    /** Twice the standard error. Fewer repeats than this share cannot be told from none. */
-    private static final double ERROR_MAX = 0.065;
 
     /** From fewer first-time keys, a network cannot learn how they differ. */
     private static final int NEWCOMERS_MIN = 100;
@@ -63,25 +61,22 @@ final class DistinctCount {
         return total * oneIn;
     }
 
-    /** A sample is taken to come from keys that are all equally common. Uneven ones have more, but never fewer. */
+    /** From a sample it is the fewest keys that fit those seen once and twice (Chao and Lin, 2012). Uneven ones are more. */
     long estimate() {
         long seen = amongThoseAdded();
-        if (oneIn == 1 || seen >= (1 - ERROR_MAX) * total) {
-            return seen * oneIn;
+        if (!mayMissKeys()) {
+            return seen;
         }
-        double fewest = (double) seen;
-        double most = (double) seen * oneIn;
-        while (most - fewest > 0.5) {
-            double keys = (fewest + most) / 2;
-            // The chance that the sample has none of a key's rows.
-            double missed = StrictMath.pow(1 - 1.0 / oneIn, totalInSource() / keys);
-            if (keys * (1 - missed) < seen) {
-                fewest = keys;
-            } else {
-                most = keys;
-            }
-        }
-        return Math.round(fewest);
+        double once = sample.shareWith(1);
+        return Math.round(seen * (1 + once * once / (2 * sample.shareWith(2) + once / (oneIn - 1.0))));
+    }
+
+    boolean mayMissKeys() {
+        return oneIn > 1 && sample.shareWith(1) > 0;
+    }
+
+    Distribution.KeySlice slice() {
+        return sample.slice();
     }
 
     /** How often the source has a usual key, whatever a few very common ones do. */

@@ -1,5 +1,6 @@
 package dev.weft.training.encoding.fit;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.weft.training.encoding.Distribution;
 import dev.weft.training.encoding.ElementSpread;
@@ -32,9 +33,10 @@ final class DistributionFitter {
                         List.of(),
                         List.copyOf(Longs.asList(summary.byHash())),
                         column.kind() == SourceColumn.Kind.CATEGORY ? commonValues(summary) : Map.of(),
-                        feature instanceof Feature.Bag bag && column.isMap()
-                                ? amounts(bag, column, summary)
-                                : Map.of()));
+                        feature instanceof Feature.Bag bag && column.isMap() ? amounts(bag, column, summary) : Map.of(),
+                        feature instanceof Feature.Embedded
+                                ? Optional.of(summary.keys().slice())
+                                : Optional.empty()));
             case Feature.Moment _, Feature.Vector _, Feature.Series _, Feature.Steps _ -> Optional.empty();
         };
     }
@@ -49,6 +51,12 @@ final class DistributionFitter {
         }
         List<NumberSummary> elements = summary.numbers();
         long vectors = rows - summary.coverage().nulls();
+        boolean standardised = !weighted && vector.elements().stream().noneMatch(Feature.Scaling::isRaw);
+        List<Feature.Scaling> standards = standardised
+                ? vector.elements()
+                : elements.stream()
+                        .map(element -> new ScalingFitter(column).standard(element.unweighted(), rows))
+                        .toList();
         return Optional.of(new ElementSpread(
                 vectors,
                 elements.stream().allMatch(element -> element.count() == vectors)
@@ -56,11 +64,28 @@ final class DistributionFitter {
                         : elements.stream()
                                 .map(element -> vectors - element.count())
                                 .toList(),
-                !weighted && vector.elements().stream().noneMatch(Feature.Scaling::isRaw)
-                        ? List.of()
-                        : elements.stream()
-                                .map(element -> new ScalingFitter(column).standard(element.unweighted(), rows))
-                                .toList()));
+                standardised ? List.of() : standards,
+                Streams.zip(
+                                elements.stream().map(NumberSummary::unweighted),
+                                standards.stream(),
+                                DistributionFitter::varianceOf)
+                        .toList()));
+    }
+
+    private static float varianceOf(NumberSummary numbers, Feature.Scaling standard) {
+        if (numbers.count() == 0 || standard.isConstant()) {
+            return 0;
+        }
+        TameNumbers tame = TameNumbers.ofFeature(numbers);
+        double deviation = tame.deviation() / standard.scale();
+        double mean = standard.apply(tame.mean());
+        double low = standard.apply(standard.low()) - mean;
+        double high = standard.apply(standard.high()) - mean;
+        long below = numbers.lowest().countAbove(tame.below());
+        long above = numbers.highest().countAbove(tame.above());
+        double shift = (below * low + above * high) / numbers.count();
+        double squares = tame.count() * deviation * deviation + below * low * low + above * high * high;
+        return (float) (squares / numbers.count() - shift * shift);
     }
 
     private static Map<String, Long> commonValues(SourceProfile.Summary summary) {

@@ -38,7 +38,7 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
         int length = summary.coverage()
                 .length()
                 .orElseThrow(() -> new EncodingException(
-                        "Column '%s' is always NULL, so its length is unknown".formatted(column.name())));
+                        "Column '%s' is always NULL or empty, so its length is unknown".formatted(column.name())));
         if (summary.numbers().isEmpty()) {
             throw new EncodingException(
                     "Column '%s' has a vector of %d elements; the lengths allowed are 1 to %d, unless you name it in the option series"

@@ -1,6 +1,7 @@
 package dev.weft.training.encoding.fit;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.training.encoding.Distribution;
 import java.util.Arrays;
 
 /** The lowest of a column's hashed keys, each with its exact count. They are a fair sample of its different keys, and depend on no order. */
@@ -41,6 +42,14 @@ final class KeySample {
         System.arraycopy(values, place, more, place + 1, more.length - place - 1);
         more[place] = value;
         return more;
+    }
+
+    Distribution.KeySlice slice() {
+        return new Distribution.KeySlice(
+                keys.length == SIZE ? keys[SIZE - 1] : Long.MAX_VALUE,
+                Arrays.stream(keys).boxed().toList(),
+                Arrays.stream(counts).sum(),
+                Arrays.stream(counts).filter(count -> count == 1).count());
     }
 
     /** The share of the different keys that occur just so often. */

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * let the order show.
  */
 final class RowSample {
-    private static final int ROWS_MAX = 4096;
+    static final int ROWS_MAX = 4096;
     private static final int ROWS_MIN = 2;
     private static final int BYTES_MAX = 16 << 20;
     private static final int COMMON_IS_ONE_IN = 128;
@@ -83,6 +83,10 @@ final class RowSample {
         return bytesOfLowest
                 + candidates.values().stream().mapToLong(row -> row.length).sum()
                 + (long) sketch.length * Long.BYTES;
+    }
+
+    long rowsAdded() {
+        return rows;
     }
 
     /** How many equally weighted rows the sample is worth scoring as. */
