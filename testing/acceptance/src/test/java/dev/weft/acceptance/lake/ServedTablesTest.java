@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.trino.spi.StandardErrorCode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,26 @@ final class ServedTablesTest {
 
         assertThat(lake.ids(table)).containsExactly(1);
         assertThat(SharedLake.filesIn(lake.folderOf(table).resolve("data"))).hasSize(1);
+    }
+
+    @Test
+    void aFitHoldsAServedTableToItsFiles() throws IOException {
+        String table = "served.main.fitted";
+        String fit = "CREATE MODEL of_served WITH (label = 'odd') AS SELECT id, id % 2 AS odd FROM #";
+        lake.on(table, "CREATE TABLE # AS SELECT * FROM UNNEST(sequence(1, 99)) t(id)", fit, "DROP MODEL of_served");
+        File file;
+        try (Stream<Path> files = Files.list(lake.folderOf(table).resolve("data"))) {
+            file = files.findFirst().orElseThrow().toFile();
+        }
+        lake.store().follow((request, server) -> {
+            if (request.line().contains(file.getName())) {
+                lake.heal();
+                assertThat(file.setLastModified(0)).isTrue();
+            }
+            return server.call();
+        });
+
+        assertThat(catchThrowable(() -> lake.on(table, fit))).hasMessageContaining("has been changed");
     }
 
     @Test
