@@ -719,6 +719,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | LOSS | [A cut file of several Zstandard frames was loaded in part, and confirmed](cut-zstandard-file-was-loaded-in-part.md) |  | fixed |
 | LOSS | [A `DELETE` that reached S3 late took files out of a later, confirmed backup](late-delete-took-files-out-of-a-later-backup.md) |  | fixed |
 | LOSS | [A write that outlasted a whole restore spoiled the restored table](write-outlasted-a-whole-restore.md) |  | fixed |
+| LOSS | [A drop through a service deleted a table that was renamed to where Weft may not look](drop-deleted-a-table-behind-a-closed-schema.md) |  | fixed |
 | WRONG | [Strings in a pretty-printed array were loaded with their quotes and white space](array-elements-kept-their-quotes.md) | E12 | fixed |
 | WRONG | [One bad row ended the doubt about its column](bad-rows-hid-doubts.md) | W2 | fixed |
 | WRONG | [Through CSV into a new table, one blank text made numbers of the other texts in its column](blank-text-undid-the-marks-of-its-column.md) |  | fixed |

@@ -11,6 +11,6 @@
 
 **Cause.** [The search for other names](service-drop-destroyed-a-renamed-table.md) took a name that had vanished for a table that was gone.
 
-**Fix.** `TableCensus` reads the service's tables until a reading shows nothing new, and deletes nothing after five. A table that moves into a schema that is closed to Weft's keys still cannot be seen.
+**Fix.** `TableCensus` reads the service's tables until a reading shows nothing new, and deletes nothing after five. [A later fix](drop-deleted-a-table-behind-a-closed-schema.md) covers schemas that are closed to Weft's keys.
 
 **Cost.** Every table of the service is read at least twice.

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 /** Passes whole HTTP requests on to a server, one for each connection. A rule may act before or after each, and send any bytes for its answer. */
 final class FaultyRelay implements AutoCloseable {
     static final String UNAVAILABLE = "HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+    static final String FORBIDDEN = "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
     static final String END_OF_HEAD = "\r\n\r\n";
 
     private static final Pattern LENGTH = Pattern.compile("(?im)^Content-Length: (\\d+)");

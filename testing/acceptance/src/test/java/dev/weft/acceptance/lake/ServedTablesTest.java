@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -188,6 +189,25 @@ final class ServedTablesTest {
         lake.on("served.main.moving", "DROP TABLE #");
 
         assertThat(lake.ids("served.main.settled")).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"listed, .*/main/tables(\\?.*)?", "loaded, .*/tables/hidden_loaded(\\?.*)?"})
+    void aDropSparesATableThatIsRenamedToWhereWeftMayNotLook(String name, String closed) {
+        lake.on("served.main." + name, "CREATE TABLE # AS SELECT 1 id");
+        var renamed = new AtomicBoolean();
+        lake.service().follow((request, service) -> {
+            if (request.line().startsWith("DELETE")) {
+                lake.engine().tell("rename-table %s hidden_%1$s".formatted(name));
+                lake.engine().tell("create %s 2".formatted(name));
+                renamed.set(true);
+            }
+            return renamed.get() && request.line().matches(closed) ? FaultyRelay.FORBIDDEN : service.call();
+        });
+        lake.on("served.main." + name, "DROP TABLE #");
+        lake.heal();
+
+        assertThat(lake.ids("served.main.hidden_" + name)).containsExactly(1);
     }
 
     @ParameterizedTest

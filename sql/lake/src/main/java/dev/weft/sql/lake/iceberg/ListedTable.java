@@ -67,31 +67,39 @@ record ListedTable(String name, Supplier<Table> loader) {
 
         List<ListedTable> tables() {
             return service.listNamespaces(user, Namespace.empty()).stream()
-                    .flatMap(this::withDescendants)
-                    .distinct()
-                    .flatMap(namespace -> unlessClosed(() -> service.listTables(user, namespace)))
-                    .map(table -> new ListedTable(table.toString(), () -> service.loadTable(user, table)))
+                    .flatMap(this::tablesBelow)
                     .toList();
         }
 
-        /** A service that has no nested namespaces may refuse the question, or answer with those at the top. */
-        private Stream<Namespace> withDescendants(Namespace parent) {
-            Stream<Namespace> children;
-            try {
-                children = unlessClosed(() -> service.listNamespaces(user, parent));
-            } catch (BadRequestException | IllegalArgumentException | UnsupportedOperationException _) {
-                children = Stream.of();
-            }
+        private Stream<ListedTable> tablesBelow(Namespace parent) {
             return Stream.concat(
-                    Stream.of(parent),
-                    children.filter(child -> child.length() > parent.length()).flatMap(this::withDescendants));
+                    listed(
+                            parent,
+                            () -> service.listTables(user, parent).stream()
+                                    .map(table ->
+                                            new ListedTable(table.toString(), () -> service.loadTable(user, table)))),
+                    listed(parent, () -> childrenOf(parent).flatMap(this::tablesBelow)));
         }
 
-        private static <T> Stream<T> unlessClosed(Supplier<List<T>> listing) {
+        /** A service that has no nested namespaces may refuse the question, or answer with those at the top. */
+        private Stream<Namespace> childrenOf(Namespace parent) {
             try {
-                return listing.get().stream();
-            } catch (NoSuchNamespaceException | ForbiddenException _) {
+                return service.listNamespaces(user, parent).stream().filter(child -> child.length() > parent.length());
+            } catch (BadRequestException | IllegalArgumentException | UnsupportedOperationException _) {
                 return Stream.of();
+            }
+        }
+
+        /** A namespace that is closed to our keys counts as one table that is. */
+        private static Stream<ListedTable> listed(Namespace namespace, Supplier<Stream<ListedTable>> listing) {
+            try {
+                return listing.get();
+            } catch (NoSuchNamespaceException _) {
+                return Stream.of();
+            } catch (ForbiddenException e) {
+                return Stream.of(new ListedTable(namespace.toString(), () -> {
+                    throw e;
+                }));
             }
         }
     }

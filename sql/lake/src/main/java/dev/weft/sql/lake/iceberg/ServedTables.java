@@ -259,9 +259,12 @@ final class ServedTables extends AbstractConfigurationAwareModule {
             return;
         }
         try {
-            Set<String> listed = census(session).seen();
+            TableCensus census = census(session);
+            if (census.hasGaps()) {
+                throw new IOException("a table or schema that is closed to Weft's keys may still need them");
+            }
             for (Forgotten table : tables) {
-                if (!listed.contains(table.identity())) {
+                if (!census.seen().contains(table.identity())) {
                     table.files().deleteFiles(table.own());
                 }
             }

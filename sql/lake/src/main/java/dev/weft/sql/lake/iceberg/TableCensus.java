@@ -21,14 +21,15 @@ import org.apache.iceberg.exceptions.NoSuchTableException;
  *
  * @param names the names of each table in the last reading, by its {@linkplain FileMark#identityOf identity}
  * @param seen the tables of all readings
+ * @param hasGaps whether a table or a namespace was closed to our keys
  */
-record TableCensus(SetMultimap<String, String> names, Set<String> seen) {
+record TableCensus(SetMultimap<String, String> names, Set<String> seen, boolean hasGaps) {
     private static final int READINGS_MAX = 5;
 
     private sealed interface Finding {
         record Known(String name, String identity) implements Finding {}
 
-        /** It is closed to our keys, as a table that they delete from is not. */
+        /** It is closed to our keys. */
         record Closed() implements Finding {}
 
         /** It has been dropped or renamed since it was listed. */
@@ -50,7 +51,7 @@ record TableCensus(SetMultimap<String, String> names, Set<String> seen) {
                 }
             }
             if (!earlier.addAll(findings) && reading > 1) {
-                return new TableCensus(names, seen);
+                return new TableCensus(names, seen, earlier.contains(new Finding.Closed()));
             }
         }
         throw new TrinoException(
