@@ -555,6 +555,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Masked regulars passed for first-time keys](masked-regulars-passed-for-newcomers.md) | H310 | fixed |
 | WRONG | [A rare class beside a thinned one was too low](rare-class-beside-a-thinned-one-was-too-low.md) | H303 | fixed |
 | WRONG | [Words and keys told the rare rows apart](words-told-rare-rows-apart.md) | H311 | fixed |
+| WRONG | [Many categories tell the rare rows apart](categories-tell-rare-rows-apart.md) |  | **open** |
+| WRONG | [Drift did not see an array go dead or swing further](drift-missed-a-changed-spread.md) | M314 | fixed |
+| WRONG | [Importance was measured on five rare rows](importance-missed-the-rare-rows.md) | H305 | fixed |
+| WRONG | [One empty array made a series of vectors](one-empty-array-made-a-series.md) | H306 | fixed |
 | PROMISE | [A window that slid over a joined table passed for a changed column](sliding-window-over-a-join-passed-for-a-change.md) |  | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored model's versions could name another job](restored-version-named-another-job.md) |  | fixed |
@@ -646,6 +650,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A source failed on rows whose partners had been thinned](thinned-outer-join-failed-a-source.md) | F306 | fixed |
 | PROMISE | [After another TRANSFORM, chance withheld equally good results](versions-were-compared-on-different-samples.md) | J305 | fixed |
 | PROMISE | [A trial kept the first biases and the calibration of other options](trial-kept-the-old-first-biases.md) |  | fixed |
+| PROMISE | [Drift did not see that all keys were new](drift-missed-new-keys.md) | H309 | fixed |
+| PROMISE | [A stored wide 8-bit model diverged after the upgrade](stored-wide-model-lost-its-room.md) | M310 | fixed |
 
 ## Loading, backups and attached catalogs
 
