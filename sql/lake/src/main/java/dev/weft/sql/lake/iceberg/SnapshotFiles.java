@@ -39,9 +39,9 @@ record SnapshotFiles(TableMetadata table, TrinoFileSystem files) {
     List<PinnedFile> pin(long snapshot) {
         Set<String> named = StoreReads.reach(home(), () -> namedBy(table.snapshot(snapshot)));
         Map<String, FileEntry> found = find(named);
-        return named.stream()
-                .filter(found::containsKey)
-                .map(address -> PinnedFile.of(address, found.get(address)))
+        return found.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(file -> PinnedFile.of(file.getKey(), file.getValue()))
                 .toList();
     }
 
