@@ -11,6 +11,6 @@
 
 **Cause.** Files with one live holder were written again before that long comparison, and counted after it.
 
-**Fix.** They are written again after it too, and that is repeated if a holder goes meanwhile. This also serves widening and promotion.
+**Fix.** They are written again after it too, and that is repeated if a holder goes meanwhile. This also serves widening and promotion. The test fails without the fix.
 
 **Cost.** One more manifest, and two more counts of copies. A death in the milliseconds before the commit still fails the statement.

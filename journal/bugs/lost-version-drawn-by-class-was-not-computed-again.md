@@ -11,6 +11,6 @@
 
 **Cause.** It went by the lost version's recipe, whose order of classes begins at that job's first example.
 
-**Fix.** The replay's recipe begins at the version that it starts from, with what that one had drawn.
+**Fix.** The replay's recipe begins at the version that it starts from, with what that one had drawn. The test fails without the fix.
 
 **Cost.** None.

@@ -11,6 +11,6 @@
 
 **Cause.** Only the formulas of columns were searched, and the choice and pairing of rows are no part of those.
 
-**Fix.** Where values decide the sides, `TRAIN` is refused if such an operation is anywhere in the plan, the holdout's condition included. There, any `date_trunc` with a zone counts, and so does `<` between floating columns of a join. `REFIT` says that the holdout may be split anew. Taking all columns for changed was simpler, but the refit would have let go of their weights.
+**Fix.** Where values decide the sides, `TRAIN` is refused if such an operation is anywhere in the plan, the holdout's condition included. There, any `date_trunc` with a zone counts, and so does `<` between floating columns of a join. `REFIT` says that the holdout may be split anew. Taking all columns for changed was simpler, but the refit would have let go of their weights. The finder's case now holds, but the test was not run without the fix.
 
 **Cost.** Some old models whose rows have not changed need one `REFIT`. A midnight before 2000 and extreme values, such as a cosine near 1e200, are still missed.

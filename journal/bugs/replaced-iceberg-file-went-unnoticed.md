@@ -11,6 +11,6 @@
 
 **Cause.** An Iceberg pin was only a snapshot's id, since the format forbids such a replacement.
 
-**Fix.** The pin also has the size, time and tag of each file of the snapshot, and each scan counts only if a listing after it shows none changed. Pinning the whole folder would need no manifest, but would fail a job for a file that another writer is still filling.
+**Fix.** The pin also has the size, time and tag of each file of the snapshot, and each scan counts only if a listing after it shows none changed. Pinning the whole folder would need no manifest, but would fail a job for a file that another writer is still filling. The test fails without the fix.
 
 **Cost.** A job reads the snapshot's manifests once more, and lists the table's folder once for each query. It also fails for a changed file that it does not read. A file outside that folder, or one that the keys may not list, is held only to its size and time. A server whose listings lag can still hide a quick replacement.

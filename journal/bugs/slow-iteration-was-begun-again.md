@@ -11,6 +11,6 @@
 
 **Cause.** Only a finished iteration or a save counted as progress, although each report has the node's arithmetic.
 
-**Fix.** An attempt stands still only if no node has reported more arithmetic for as long. Beside a stuck node the others soon have none left. The test of [the doubling](long-early-iteration-never-ended.md) now has nodes that report none, and is otherwise as it was.
+**Fix.** An attempt stands still only if no node has reported more arithmetic for as long. Beside a stuck node the others soon have none left. The test of [the doubling](long-early-iteration-never-ended.md) now has nodes that report none, and is otherwise as it was. The test fails without the fix.
 
 **Cost.** A node that crawls is left only by the judge's verdict. A change of leader still begins a new attempt.

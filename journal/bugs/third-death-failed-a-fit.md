@@ -11,6 +11,6 @@
 
 **Cause.** It had three tries, as had a refit's comparison and a count of epochs. One fault can cost two.
 
-**Fix.** They share `Retries`, for which a try does not count if a node came or went during it, up to twenty in all. Eleven plain tries would also do, but would delay the error of an outage as many times.
+**Fix.** They share `Retries`, for which a try does not count if a node came or went during it, up to twenty in all. Eleven plain tries would also do, but would delay the error of an outage as many times. The test fails without the fix.
 
 **Cost.** A fit to all rows still begins again at each fault.
