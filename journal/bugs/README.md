@@ -861,6 +861,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [The nightly backup deleted the backup that was being restored](backup-expired-the-date-being-restored.md) |  | fixed |
 | PROMISE | [A model that was restored alone forgot the batches of a run that it kept](model-restored-alone-forgot-its-batches.md) |  | fixed |
 | PROMISE | [A repeated restore succeeded with a backup of the empty cluster](repeated-restore-took-an-empty-backup.md) |  | fixed |
+| PROMISE | [`--lost-files` cannot use the backup that a file came from](lost-files-cannot-use-the-backup-they-came-from.md) |  | **open** |
+| PROMISE | [A restore into a smaller gateway succeeded, and then no `INSERT` did](restore-filled-the-catalog-without-a-word.md) |  | fixed |
 
 ## Security
 

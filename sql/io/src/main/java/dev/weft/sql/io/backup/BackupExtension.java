@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.base.BackgroundLoop;
 import dev.weft.cluster.base.ClusterException;
+import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.sql.spi.Extension;
 import dev.weft.sql.spi.web.WebService;
@@ -75,7 +76,8 @@ public final class BackupExtension implements Extension, AutoCloseable {
                 case BackupOrder.Check(String date) -> backups.check(date);
                 case BackupOrder.Expire(int keep) -> backups.expire(keep);
                 case BackupOrder.Restore restore ->
-                    new Restores(cluster, store, movers, migration, views::bound, archive, job).restore(restore);
+                    new Restores(cluster, store, movers, migration, views::bound, archive, job, Heap.BYTES)
+                            .restore(restore);
                 case BackupOrder.RestoreLost _ -> new LostFilesRestore(store, movers, archive, job).run();
             };
         }

@@ -9,6 +9,7 @@ import dev.weft.cluster.catalog.Transaction.Put;
 import dev.weft.sql.io.lost.NeededFiles;
 import dev.weft.sql.tables.access.ContentAge;
 import dev.weft.sql.tables.accounts.Rights;
+import dev.weft.sql.tables.catalog.CatalogQuota;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.Manifest;
@@ -49,11 +50,24 @@ record Restores(
         Migration migration,
         BiFunction<Put, Snapshot, Put> views,
         Archive archive,
-        BackupJob job) {
+        BackupJob job,
+        long heapBytes) {
     String restore(BackupOrder.Restore order) throws IOException, InterruptedException {
         Archive.Dated date = SavedBackup.find(archive, order.date());
         try (var _ = movers.datesInUse().use(List.of(date))) {
-            return restore(order, date, SavedBackup.read(archive, date));
+            String report = restore(order, date, SavedBackup.read(archive, date));
+            warnIfCatalogIsFull();
+            return report;
+        }
+    }
+
+    /** A refusal would keep the data from its readers too, and even from a gateway as large as the one that was backed up. */
+    private void warnIfCatalogIsFull() {
+        long needed = CatalogQuota.heapNeededBy(cluster.catalog().latest());
+        if (needed > heapBytes) {
+            job.warn(
+                    "The catalog is now full, so writes will be refused. Restart the gateways with over %.1f times their memory, or drop something."
+                            .formatted((double) needed / heapBytes));
         }
     }
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.cluster.ClusterNode;
 import dev.weft.cluster.catalog.Migration;
 import dev.weft.cluster.catalog.Transaction;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.CopyPlacement;
 import dev.weft.store.FileRef;
 import dev.weft.store.OpenLease;
 import dev.weft.store.Store;
+import dev.weft.store.UnreadableFileException;
 import dev.weft.store.backup.Archive;
 import dev.weft.store.backup.FolderTarget;
 import dev.weft.store.backup.Movers;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -252,6 +255,33 @@ final class DamagedBackupsTest {
         return Path.of(item(day, kind).toString().replace("Z-0.", "Z-0a1b2c3d."));
     }
 
+    @Test
+    void aRestoreSaysThatItHasFilledTheCatalog() throws Exception {
+        cluster.catalog()
+                .update(snapshot -> Transaction.on(snapshot).delete(KEY).build());
+        BackupJob job = job();
+
+        FollowedRestore.run(
+                new Restores(node, store, movers, new Migration(List.of()), (record, _) -> record, archive, job, 1000),
+                new BackupOrder.Restore("", Optional.empty()));
+
+        assertThat(job.poll().warnings()).singleElement().asString().startsWith("The catalog is now full");
+    }
+
+    @Test
+    @KnownBug(value = "lost-files-cannot-use-the-backup-they-came-from", failsWith = "Still lost: 1")
+    void aRestoredFileThatIsLostComesBackFromTheSameBackup() throws Exception {
+        restore("");
+        FileRef file = cluster.catalog().snapshot().get(KEY, FileRef.class).orElseThrow();
+        try (Stream<Path> all = Files.walk(dir.resolve("node"))) {
+            Files.delete(
+                    all.filter(path -> path.endsWith(file.toString())).findAny().orElseThrow());
+        }
+        assertThatThrownBy(() -> store.readAll(file)).isInstanceOf(UnreadableFileException.class);
+
+        assertThat(new LostFilesRestore(store, movers, archive, job()).run()).startsWith("Lost files restored: 1");
+    }
+
     private void changeAndBackUp(int content) throws Exception {
         try (OpenLease open = store.openLease("test")) {
             FileRef file = store.write(
@@ -270,7 +300,15 @@ final class DamagedBackupsTest {
         cluster.catalog()
                 .update(snapshot -> Transaction.on(snapshot).delete(KEY).build());
         FollowedRestore.run(
-                new Restores(node, store, movers, new Migration(List.of()), (record, _) -> record, archive, job()),
+                new Restores(
+                        node,
+                        store,
+                        movers,
+                        new Migration(List.of()),
+                        (record, _) -> record,
+                        archive,
+                        job(),
+                        Long.MAX_VALUE),
                 new BackupOrder.Restore(date, Optional.empty()));
         return store.readAll(
                         cluster.catalog().snapshot().get(KEY, FileRef.class).orElseThrow())[0];

@@ -125,7 +125,8 @@ final class RestoresTest {
                 new Migration(List.of()),
                 (record, _) -> record,
                 archive,
-                job);
+                job,
+                Long.MAX_VALUE);
         assertThatThrownBy(() -> restores.restore(order)).hasMessageContaining("cancelled");
         assertThat(catalog.snapshot().scan("restore/")).as("the checkpoints").isEmpty();
     }
@@ -142,7 +143,8 @@ final class RestoresTest {
                 new Migration(List.of()),
                 (record, _) -> record,
                 archive,
-                job);
+                job,
+                Long.MAX_VALUE);
 
         assertThatThrownBy(() -> restores.restore(order)).hasMessageContaining("cancelled");
 
@@ -228,7 +230,8 @@ final class RestoresTest {
                         new Migration(List.of()),
                         (record, _) -> record,
                         archive,
-                        jobOf(order)),
+                        jobOf(order),
+                        Long.MAX_VALUE),
                 order);
     }
 

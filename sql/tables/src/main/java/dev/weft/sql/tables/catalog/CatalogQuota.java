@@ -31,11 +31,13 @@ import java.util.stream.Stream;
  * Dropped tables have a {@link DroppedQuota} of their own.
  */
 public final class CatalogQuota {
+    private static final int HEAP_PER_BYTE = 32;
+
     /**
      * The most that the catalog may hold. A gateway keeps each record as text and as objects, and copies them all to
      * write a snapshot.
      */
-    private static final long BYTES_MAX = Heap.BYTES / 32;
+    private static final long BYTES_MAX = Heap.BYTES / HEAP_PER_BYTE;
 
     private static final long RECORD_BYTES_MAX = 1 << 20;
     private static final int KEY_LENGTH_MAX = 2048;
@@ -64,9 +66,7 @@ public final class CatalogQuota {
         }
         written.forEach(entry -> requireModest(entry, before.get(entry.key())));
         Map<String, Long> toCome = ModelFootprint.bytesToCome(after);
-        long total = bytes(after.scan(""))
-                - size(DroppedTable.allIn(after).stream().flatMap(dropped -> dropped.parts(after)))
-                + toCome.values().stream().mapToLong(Long::longValue).sum();
+        long total = total(after, toCome);
         if (total > BYTES_MAX) {
             throw refusal("The catalog is full, with %s of definitions".formatted(succinctBytes(total)));
         }
@@ -83,6 +83,17 @@ public final class CatalogQuota {
                 }
             });
         }
+    }
+
+    /** The least heap of a gateway on which this catalog is not full. */
+    public static long heapNeededBy(Snapshot snapshot) {
+        return HEAP_PER_BYTE * total(snapshot, ModelFootprint.bytesToCome(snapshot));
+    }
+
+    private static long total(Snapshot snapshot, Map<String, Long> toCome) {
+        return bytes(snapshot.scan(""))
+                - size(DroppedTable.allIn(snapshot).stream().flatMap(dropped -> dropped.parts(snapshot)))
+                + toCome.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private static void requireModest(Entry entry, Optional<Entry> old) {
