@@ -70,3 +70,9 @@ What was *not seen again* has no known cause that is left, and nothing that a te
 | 61 | A restore shortened the history | Fixed | [Details](bugs/restore-past-a-lost-version-shortened-the-history.md) |
 | 62 | A dropped catalog was usable without a majority | Fixed | [Details](bugs/dropped-catalog-was-usable-without-a-majority.md) |
 | 63 | A passing read error made a file lost | Fixed | [Details](bugs/copies-were-forgotten-after-a-blip.md) |
+
+## The contradictions of bcc05fe3
+
+[The list](promises-at-bcc05fe3.md#between-documents) has thirty. Where one page lacked a limit that another stated, both now state it or link to it: K1 to K3, K5, K6, K10 to K12, K15, K18, K24 to K26 and K28 to K30. That mends the documents only, and the frozen promises stand.
+The product was mended for K9, and for the disks of K3 and K4. K19 and K22 went with the README's new list of known issues, except for the long night's growing disks.
+K7, K8, K13, K14, K16, K17, K20, K21, K23 and K27 remain. Most of them need the product to change.

@@ -43,7 +43,10 @@ final class TextOptions {
     @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read dates such as 03/04/2026.")
     DateOrder dateOrder = DateOrder.UNKNOWN;
 
-    @Option(names = "--binary", paramLabel = "hex|base64", description = "How a varbinary is spelled. Default: hex.")
+    @Option(
+            names = "--binary",
+            paramLabel = "hex|base64",
+            description = "How a varbinary is spelled. Default: hex, unless it may be Base64.")
     BinaryText binary = BinaryText.UNKNOWN;
 
     /**
