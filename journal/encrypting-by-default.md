@@ -19,3 +19,8 @@ The greetings are signed, so nobody on the way can lower them.
 The default leaves the engine's HTTP ports as they were. Nodes speak by calls, so only probes come there, no token crosses the network, and workers need no certificate but their own. In two minutes of sampling the sockets of small test clusters, no node connected to an HTTP port.
 
 **Left.** While several gateways trust their clients, the links between them are clear. A node on which `--encrypt=false` is given alone goes unnoticed, since its links are encrypted all the same.
+
+## Tried by someone who did not write it
+
+Three gateways and a worker ran with the default, in one run. Under inserts and reads, a gateway and the worker were killed and restarted, another gateway was paused for 8 s, and a backup was taken. None of 133 reads missed a confirmed row or had one twice.
+Two gateways then lost their disks. `weft recover` worked without `--encrypt`, and each gateway had all 153 confirmed rows and still refused a user without a grant. A table was restored from the backup. Lost passwords were not tried, and the links' bytes were not looked at.

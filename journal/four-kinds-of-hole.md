@@ -60,3 +60,13 @@ A function's argument in a view is computed in its owner's session. We could hav
 
 Trino resolves versions and columns before it asks the guard, in a dozen kinds of statement. Listing those would miss the next one. Refusing every look-up would break `CREATE TABLE IF NOT EXISTS` and listings, and refusing every
 request for columns would break views, whose tables are planned in the reader's session. So the connector remembers the very handles that it gave to a user without sight, and describes none of them. Such a user gets a blank view in the place of a closed one.
+
+## Tried by someone who did not write it
+
+- **Sound work.** A folder of bcc05fe3 with five users, a role, views and six models was upgraded. 160 reads, among them the listings behind JDBC's metadata calls, were compared with that release's, there and on objects made afterwards, and so were 79 statements of a team's work, with dbt's swaps.
+  They agreed in whether they failed, in their numbers of rows and in whether they showed a secret. The one exception was intended: a view of the inputs of a model whose source its owner could not grant.
+- **Chains** of clones, promotions and handovers showed nothing in 32 looks, with the source present, dropped and made anew. Nor did imports, in 9.
+- **Transactions** were right in 15 of 17 sequences of moves, handovers and drops. [Two regained an object](bugs/transaction-regained-what-was-moved-and-dropped.md).
+- [A queued statement](bugs/queued-statement-got-a-namesakes-rights.md) got a namesake's rights, and [a handover that broke off](bugs/broken-off-handover-left-dropped-tables.md) left dropped tables to the former owner.
+
+Attached catalogs were not tried.

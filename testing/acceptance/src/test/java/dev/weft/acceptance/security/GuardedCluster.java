@@ -161,6 +161,19 @@ final class GuardedCluster implements AutoCloseable {
 
     HttpResponse<String> http(String scheme, int port, String method, String path, String... headers)
             throws IOException, InterruptedException, GeneralSecurityException {
+        return send(scheme, port, method, path, "SELECT 1", headers);
+    }
+
+    /** Returns the first gateway's first reply to a statement. */
+    String post(String statement, String... headers)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        return send("https", port(0), "POST", "/v1/statement", statement, headers)
+                .body();
+    }
+
+    private HttpResponse<String> send(
+            String scheme, int port, String method, String path, String body, String... headers)
+            throws IOException, InterruptedException, GeneralSecurityException {
         var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         trust.init(PemReader.loadTrustStore(certificate.toFile()));
         var tls = SSLContext.getInstance("TLS");
@@ -170,7 +183,7 @@ final class GuardedCluster implements AutoCloseable {
                         method,
                         method.equals("GET")
                                 ? HttpRequest.BodyPublishers.noBody()
-                                : HttpRequest.BodyPublishers.ofString("SELECT 1"));
+                                : HttpRequest.BodyPublishers.ofString(body));
         if (headers.length > 0) {
             request.headers(headers);
         }

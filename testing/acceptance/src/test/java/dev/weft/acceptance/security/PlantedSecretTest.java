@@ -1,6 +1,7 @@
 package dev.weft.acceptance.security;
 
 import static dev.weft.acceptance.security.GuardedCluster.passwordOf;
+import static dev.weft.acceptance.security.GuardedCluster.signedInAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,6 +140,38 @@ final class PlantedSecretTest {
         Sql own = transactionOf("eva");
         run(eva, "DROP VIEW kept", "DROP TABLE other");
         assertThat(own.rows("TABLE kept")).as("what its owner drops stays hers").hasSize(40);
+    }
+
+    @Test
+    void aTransactionRegainsNothingThatWasMovedAwayAndThenDropped() {
+        Sql ines = creator("ines");
+        for (String schema : List.of("porch", "yard", "safe", "cellar")) {
+            admin.run("CREATE SCHEMA " + schema);
+        }
+        run(
+                admin,
+                "CREATE VIEW porch.v AS " + ROWS,
+                "CREATE TABLE porch.t AS " + ROWS,
+                "CREATE VIEW yard.v AS " + ROWS,
+                "GRANT SELECT ON SCHEMA porch TO ines",
+                "GRANT SELECT ON SCHEMA yard TO ines");
+        List<Sql> transactions =
+                Stream.generate(() -> transactionOf("ines")).limit(3).toList();
+        run(
+                admin,
+                "ALTER VIEW porch.v RENAME TO safe.v",
+                "DROP VIEW safe.v",
+                "ALTER TABLE porch.t RENAME TO cellar.t",
+                "DROP SCHEMA cellar CASCADE",
+                "ALTER VIEW yard.v RENAME TO yard.old",
+                "DROP VIEW yard.old");
+        ines.run("CREATE SCHEMA cellar");
+
+        denied(transactions.get(0), "TABLE porch.v");
+        denied(transactions.get(1), "TABLE porch.t");
+        assertThat(transactions.get(2).rows("TABLE yard.v"))
+                .as("it never left its schema")
+                .hasSize(40);
     }
 
     @Test
@@ -400,6 +435,26 @@ final class PlantedSecretTest {
 
         assertThatThrownBy(copying::join).hasMessageContaining("was dropped meanwhile");
         fails(admin, "TABLE copied", "does not exist");
+    }
+
+    @Test
+    void aWaitingStatementDoesNotGetTheRightsOfItsSendersNamesake() throws Exception {
+        user("nell");
+        admin.run("CREATE TABLE tips AS " + ROWS);
+        // Like one in a queue, a statement is not looked at before its client asks again.
+        String page = cluster.post("SELECT note FROM weft.main.tips JOIN (VALUES 1) ON true", signedInAs("nell"));
+        run(
+                admin,
+                "DROP USER nell",
+                "CREATE USER nell PASSWORD 'that of another person'",
+                "GRANT SELECT ON tips TO nell");
+
+        Pattern nextPath = Pattern.compile("\"nextUri\":\"https://[^/]*([^\"]*)");
+        for (Matcher next = nextPath.matcher(page); next.find(); next = nextPath.matcher(page)) {
+            page = cluster.http("https", cluster.port(0), "GET", next.group(1)).body();
+            assertThat(page).doesNotContain(SECRET);
+        }
+        assertThat(page).contains("was dropped meanwhile");
     }
 
     @Test

@@ -53,7 +53,8 @@ record RestoredRights(Snapshot now, Snapshot backup, boolean ownBackup) {
                     Optional.empty(),
                     old.identity().map(identity -> Lineages.ofRestored(identity, now)),
                     old.inherited(),
-                    Map.of()));
+                    Map.of(),
+                    0));
         }
         // Another cluster's logins are other people, though they have the same marks.
         if (record.key().startsWith(Provenance.PREFIX) && !ownBackup) {

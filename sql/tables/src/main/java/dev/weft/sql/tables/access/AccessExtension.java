@@ -199,9 +199,12 @@ public record AccessExtension(Catalog catalog, Access access) implements Extensi
                 .toList();
         try {
             for (Handover handover : handovers) {
+                complete(handover::releaseNextDropped);
                 update(context.scope(), handover::make);
                 access.recordHandover(context.session(), handover.object(), receiver, handover.summary());
 
+                // A table may have been dropped in between.
+                complete(handover::releaseNextDropped);
                 complete(handover::passOnNextDropped);
             }
         } catch (CatalogUnavailable e) {

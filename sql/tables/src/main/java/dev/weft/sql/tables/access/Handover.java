@@ -74,10 +74,17 @@ record Handover(
         CatalogQuota.checked(change);
     }
 
+    void releaseNextDropped(Transaction.Builder change) {
+        Rights before = Rights.of(seen, object.key());
+        if (object instanceof Securable.Schema(String name) && !before.isOwnedBy(receiver)) {
+            DroppedTable.releaseNext(change, name, before);
+        }
+    }
+
     /** A schema's dropped tables follow it, in transactions of their own. Until then they go by the schema itself. */
     void passOnNextDropped(Transaction.Builder change) {
         if (object instanceof Securable.Schema(String name)) {
-            DroppedTable.handOverNext(change, name, Rights.of(seen, object.key()), receiver);
+            DroppedTable.handOverNext(change, name, receiver);
         }
     }
 

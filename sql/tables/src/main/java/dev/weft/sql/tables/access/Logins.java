@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -18,6 +19,7 @@ import dev.weft.sql.tables.access.syntax.AccessStatement.Password;
 import dev.weft.sql.tables.accounts.Account;
 import dev.weft.sql.tables.accounts.Accounts;
 import dev.weft.sql.tables.accounts.PasswordHash;
+import dev.weft.sql.tables.accounts.SenderMark;
 import dev.weft.sql.tables.catalog.Tables;
 import io.trino.spi.TrinoException;
 import java.security.MessageDigest;
@@ -52,6 +54,17 @@ public final class Logins {
     public static final class Unknown extends RuntimeException {
         Unknown() {
             super(SignIn.CANNOT_BE_CHECKED);
+        }
+    }
+
+    /** @param accountId that of the account against whose password the offer was checked */
+    public record Verdict(SignIn signIn, String accountId) {
+        /** What travels with the request. */
+        public Map<String, String> credentials() {
+            return ImmutableMap.<String, String>builder()
+                    .putAll(signIn.credentials())
+                    .putAll(SenderMark.of(accountId))
+                    .buildOrThrow();
         }
     }
 
@@ -114,14 +127,18 @@ public final class Logins {
         return secret.derive("the administrator's first password").substring(0, FIRST_PASSWORD_LENGTH);
     }
 
-    public SignIn verify(String user, String password, Client client) {
+    public Verdict verify(String user, String password, Client client) {
         try {
-            return isRight(catalog.snapshot(), user, password, client) ? SignIn.CONFIRMED : SignIn.REFUSED;
+            Snapshot snapshot = catalog.snapshot();
+            return new Verdict(
+                    isRight(snapshot, user, password, client) ? SignIn.CONFIRMED : SignIn.REFUSED,
+                    Accounts.idOf(snapshot, user));
         } catch (CatalogUnavailable _) {
-            if (!isRight(catalog.latest(), user, password, client)) {
+            Snapshot known = catalog.latest();
+            if (!isRight(known, user, password, client)) {
                 throw new Unknown();
             }
-            return SignIn.PROVISIONAL;
+            return new Verdict(SignIn.PROVISIONAL, Accounts.idOf(known, user));
         }
     }
 

@@ -7,7 +7,6 @@ import dev.weft.sql.tables.accounts.Privilege;
 import dev.weft.sql.tables.accounts.Rights;
 import dev.weft.sql.tables.catalog.DroppedTable;
 import dev.weft.sql.tables.catalog.Tables;
-import io.trino.spi.connector.SchemaTableName;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
@@ -86,28 +85,40 @@ record RightsAt(Snapshot seen, Snapshot moment, Set<String> names, boolean isAdm
                 object instanceof Securable.Table table ? Stream.of(onSchemaOf(table)) : Stream.empty());
     }
 
-    /** A table that has moved to another schema goes by that one's rights. */
+    /**
+     * A table that has moved to another schema goes by that one's rights. One that has left no trace, such as a dropped view, goes by its old
+     * schema's only if nothing has moved out of that.
+     */
     private Rights onSchemaOf(Securable.Table table) {
         String schema = table.name().getSchemaName();
-        return Optional.of(table.key())
-                .filter(key -> !isStillThere(key))
-                .flatMap(key -> lastSchemaOf(Readings.idOf(seen, key).lineage()))
-                .filter(other -> !other.equals(schema))
-                .map(other -> Rights.of(moment, Tables.schemaKey(other)))
-                .orElseGet(() -> on(Tables.schemaKey(schema)));
-    }
-
-    private Optional<String> lastSchemaOf(String lineage) {
-        Predicate<String> isIt = key -> Readings.idOf(moment, key).lineage().equals(lineage);
-        return Rights.under(moment, Tables.RELATIONS).keySet().stream()
+        String key = Tables.schemaKey(schema);
+        if (isStillThere(table.key())) {
+            return on(key);
+        }
+        String lineage = Readings.idOf(seen, table.key()).lineage();
+        Predicate<String> isIt = other -> Readings.idOf(moment, other).lineage().equals(lineage);
+        Optional<String> present = Rights.under(moment, Tables.RELATIONS).keySet().stream()
                 .filter(isIt)
-                .map(Tables::nameOf)
-                .findFirst()
-                .or(() -> DroppedTable.allIn(moment).stream()
-                        .filter(dropped -> isIt.test(dropped.key()))
-                        .map(DroppedTable::name)
-                        .findFirst())
-                .map(SchemaTableName::getSchemaName);
+                .map(other -> Tables.nameOf(other).getSchemaName())
+                .findFirst();
+        if (present.isPresent()) {
+            return present.get().equals(schema) ? on(key) : Rights.of(moment, Tables.schemaKey(present.get()));
+        }
+        Optional<DroppedTable> dropped = DroppedTable.allIn(moment).stream()
+                .filter(other -> isIt.test(other.key()))
+                .findFirst();
+        if (dropped.isEmpty()) {
+            return isStillThere(key)
+                            && Rights.of(seen, key).departures()
+                                    == Rights.of(moment, key).departures()
+                    ? on(key)
+                    : Rights.NONE;
+        }
+        String last = dropped.get().name().getSchemaName();
+        if (last.equals(schema)) {
+            return on(key);
+        }
+        return dropped.get().isSchemaStillThere(moment) ? Rights.of(moment, Tables.schemaKey(last)) : Rights.NONE;
     }
 
     @SuppressWarnings("ReferenceEquality") // It only spares the look-ups.

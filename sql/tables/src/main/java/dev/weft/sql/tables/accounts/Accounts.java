@@ -137,11 +137,13 @@ public final class Accounts {
 
     /** Refuses if a login now stands for a later account than it did for a statement, whose work would be that one's. */
     public static void requireNoNamesake(Transaction.Builder change, String login, Snapshot seen) {
+        change.requireUnchanged(PREFIX + userOf(login));
+        requireMeant(change.snapshot(), login, idOf(seen, login));
+    }
+
+    static void requireMeant(Snapshot snapshot, String login, String notedId) {
         String name = userOf(login);
-        change.requireUnchanged(PREFIX + name);
-        if (find(change.snapshot(), name)
-                .filter(account -> !account.isMeantBy(idOf(seen, name)))
-                .isPresent()) {
+        if (find(snapshot, name).filter(account -> !account.isMeantBy(notedId)).isPresent()) {
             throw new AccessDeniedException(
                     "The account '%s' was dropped meanwhile; nothing was changed".formatted(name));
         }

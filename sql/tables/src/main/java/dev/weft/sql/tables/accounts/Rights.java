@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  * @param inherited whether a handover would have opened a view's rows, which therefore stay closed to all but its owner, until she grants on it or
  *     replaces it; with {@code SECURITY INVOKER}, only through other views and models. A model's is read only by the migration to format 6
  * @param opened for each grantee of {@link Privilege#INSPECT}, the marks of the sources that the grant covers
+ * @param departures how often a table or a view has been moved from this schema to another
  */
 public record Rights(
         int format,
@@ -44,7 +45,8 @@ public record Rights(
         @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> contentSince,
         @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Identity> identity,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inherited,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Set<String>> opened) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Set<String>> opened,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int departures) {
     /**
      * @param copy is higher for what was restored than for all that existed then
      * @param originals the lineages from which it was restored, directly or not
@@ -70,8 +72,8 @@ public record Rights(
 
     private static final String PREFIX = "rights/";
     private static final int FORMAT = 1;
-    private static final Rights NONE =
-            new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty(), Optional.empty(), false, Map.of());
+    public static final Rights NONE =
+            new Rights(FORMAT, Optional.empty(), 0, Map.of(), Optional.empty(), Optional.empty(), false, Map.of(), 0);
 
     public Rights {
         grants = Map.copyOf(grants);
@@ -107,31 +109,34 @@ public record Rights(
     }
 
     public Rights withContentSince(long revision) {
-        return new Rights(FORMAT, owner, since, grants, Optional.of(revision), identity, inherited, opened);
+        return new Rights(FORMAT, owner, since, grants, Optional.of(revision), identity, inherited, opened, departures);
     }
 
     public Rights withIdentity(Identity other) {
-        return new Rights(FORMAT, owner, since, grants, contentSince, Optional.of(other), inherited, opened);
+        return new Rights(
+                FORMAT, owner, since, grants, contentSince, Optional.of(other), inherited, opened, departures);
     }
 
     public Rights withOwner(String login) {
-        return new Rights(FORMAT, Optional.of(login), since, grants, contentSince, identity, inherited, opened);
+        return new Rights(
+                FORMAT, Optional.of(login), since, grants, contentSince, identity, inherited, opened, departures);
     }
 
     public Rights withoutOwner() {
-        return new Rights(FORMAT, Optional.empty(), since, grants, contentSince, identity, inherited, opened);
+        return new Rights(
+                FORMAT, Optional.empty(), since, grants, contentSince, identity, inherited, opened, departures);
     }
 
     public Rights withGrants(Map<String, Set<Privilege>> others) {
-        return new Rights(FORMAT, owner, since, others, contentSince, identity, inherited, opened);
+        return new Rights(FORMAT, owner, since, others, contentSince, identity, inherited, opened, departures);
     }
 
     public Rights withInherited(boolean flag) {
-        return new Rights(FORMAT, owner, since, grants, contentSince, identity, flag, opened);
+        return new Rights(FORMAT, owner, since, grants, contentSince, identity, flag, opened, departures);
     }
 
     public Rights withOpened(Map<String, Set<String>> others) {
-        return new Rights(FORMAT, owner, since, grants, contentSince, identity, inherited, others);
+        return new Rights(FORMAT, owner, since, grants, contentSince, identity, inherited, others, departures);
     }
 
     /** Whether these are the rights of the same object, and not of another that has had its name. */
@@ -228,12 +233,30 @@ public record Rights(
                 Optional.empty(),
                 Optional.empty(),
                 false,
-                Map.of());
+                Map.of(),
+                0);
     }
 
     public static void move(Transaction.Builder change, String from, String to) {
         Rights old = of(change.snapshot(), from);
         move(change, from, to, old.owner, old.identity);
+    }
+
+    public static void noteDeparture(Transaction.Builder change, String schemaKey) {
+        Rights old = of(change.snapshot(), schemaKey);
+        put(
+                change,
+                schemaKey,
+                new Rights(
+                        FORMAT,
+                        old.owner,
+                        old.since,
+                        old.grants,
+                        old.contentSince,
+                        old.identity,
+                        old.inherited,
+                        old.opened,
+                        old.departures + 1));
     }
 
     /** Moves a dropped table's rights back. If a whole restore has taken them, the table gets a new identity. */
@@ -253,7 +276,8 @@ public record Rights(
                 Optional.empty(),
                 identity,
                 old.inherited,
-                old.opened);
+                old.opened,
+                old.departures);
         change.requireUnchanged(key(from)).delete(key(from)).put(key(to), moved);
     }
 
@@ -275,7 +299,8 @@ public record Rights(
                         contentSince,
                         old.identity,
                         old.inherited,
-                        old.opened)
+                        old.opened,
+                        old.departures)
                 .asRecord(record.key());
     }
 
@@ -300,7 +325,7 @@ public record Rights(
     }
 
     private Rights namedSince(long revision) {
-        return new Rights(FORMAT, owner, revision, grants, contentSince, identity, inherited, opened);
+        return new Rights(FORMAT, owner, revision, grants, contentSince, identity, inherited, opened, departures);
     }
 
     public static Transaction.Builder end(Transaction.Builder change, String object) {

@@ -117,28 +117,43 @@ public record DroppedTable(
         return Stream.concat(owner(snapshot).stream(), ofSchema.stream());
     }
 
-    private boolean isSchemaStillThere(Snapshot snapshot) {
+    /** Whether the schema of its name is the one in which it was dropped. */
+    public boolean isSchemaStillThere(Snapshot snapshot) {
         return Tables.schemaExists(snapshot, name.getSchemaName())
                 && Rights.of(snapshot, Tables.schemaKey(name.getSchemaName())).since() < revision;
     }
 
     /**
-     * Takes the next of a schema's dropped tables from its former owner, after a handover. It writes nothing once all are done. Those of a schema that
-     * has left its name pass to nobody if it may have been renamed to this one.
+     * Takes the next of a schema's dropped tables from its owner, ahead of a handover, so that one which breaks off leaves her no claim. It writes
+     * nothing once all are done. Those of a schema that has left its name are taken too, if it may have been renamed to this one.
      *
      * @param before the schema's rights before the handover
      */
-    public static void handOverNext(Transaction.Builder change, String schema, Rights before, String receiver) {
+    public static void releaseNext(Transaction.Builder change, String schema, Rights before) {
         Snapshot snapshot = change.snapshot();
-        for (DroppedTable dropped : allIn(snapshot)) {
-            if (dropped.schemaOwner.filter(before::isOwnedBy).isEmpty() || before.isOwnedBy(receiver)) {
-                continue;
-            }
-            boolean stillThere = dropped.isSchemaStillThere(snapshot);
-            if (stillThere ? dropped.name.getSchemaName().equals(schema) : before.since() >= dropped.revision) {
-                dropped.setSchemaOwner(change, stillThere ? receiver : "");
-                return;
-            }
+        allIn(snapshot).stream()
+                .filter(dropped -> dropped.schemaOwner.filter(before::isOwnedBy).isPresent())
+                .filter(dropped -> dropped.isSchemaStillThere(snapshot)
+                        ? dropped.name.getSchemaName().equals(schema)
+                        : before.since() >= dropped.revision)
+                .findFirst()
+                .ifPresent(dropped -> dropped.setSchemaOwner(change, ""));
+    }
+
+    /** Notes a schema's new owner with the next of its dropped tables. It writes nothing once all are done, or if the schema has passed on. */
+    public static void handOverNext(Transaction.Builder change, String schema, String receiver) {
+        Snapshot snapshot = change.snapshot();
+        Rights now = Rights.of(snapshot, Tables.schemaKey(schema));
+        if (now.isOwnedBy(receiver)) {
+            change.requireUnchanged(Rights.key(Tables.schemaKey(schema)));
+            allIn(snapshot).stream()
+                    .filter(dropped ->
+                            dropped.name.getSchemaName().equals(schema) && dropped.isSchemaStillThere(snapshot))
+                    .filter(dropped -> dropped.schemaOwner
+                            .filter(login -> !now.isOwnedBy(login))
+                            .isPresent())
+                    .findFirst()
+                    .ifPresent(dropped -> dropped.setSchemaOwner(change, receiver));
         }
     }
 

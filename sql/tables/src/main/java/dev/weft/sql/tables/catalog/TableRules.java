@@ -187,6 +187,9 @@ public final class TableRules {
     public static void rename(Transaction.Builder change, SchemaTableName from, SchemaTableName to) {
         requirePlace(change, to, existing(change, from).as(Relation.class));
         move(change, from, to);
+        if (!from.getSchemaName().equals(to.getSchemaName())) {
+            Rights.noteDeparture(change, Tables.schemaKey(from.getSchemaName()));
+        }
     }
 
     public static void dropView(Transaction.Builder change, SchemaTableName name) {

@@ -61,7 +61,7 @@ final class CredentialsTest {
         });
         Logins logins = new Logins(catalog, SECRET, 2);
         Logins.Client hers = newConnection();
-        assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
+        assertThat(logins.verify("ann", "open sésame", hers).signIn()).isEqualTo(SignIn.CONFIRMED);
 
         var turnedAway = new CountDownLatch(1);
         List<Future<Boolean>> guesses = new ArrayList<>();
@@ -69,7 +69,7 @@ final class CredentialsTest {
             while (turnedAway.getCount() > 0 && guesses.size() < 2000) {
                 guesses.add(guessers.submit(() -> {
                     try {
-                        return logins.verify("ann", "a guess", newConnection()) != SignIn.REFUSED;
+                        return logins.verify("ann", "a guess", newConnection()).signIn() != SignIn.REFUSED;
                     } catch (Logins.Busy _) {
                         turnedAway.countDown();
                         return false;
@@ -77,7 +77,7 @@ final class CredentialsTest {
                 }));
             }
             assertThat(turnedAway.getCount()).isZero();
-            assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
+            assertThat(logins.verify("ann", "open sésame", hers).signIn()).isEqualTo(SignIn.CONFIRMED);
         }
         assertThat(guesses).noneMatch(Future::resultNow);
     }
@@ -92,7 +92,7 @@ final class CredentialsTest {
             return change.build();
         });
         Logins logins = new Logins(catalog, SECRET, 2);
-        assertThat(logins.verify("bob", "a guess", newConnection())).isEqualTo(SignIn.REFUSED);
+        assertThat(logins.verify("bob", "a guess", newConnection()).signIn()).isEqualTo(SignIn.REFUSED);
 
         var lineIsFull = new CompletableFuture<Void>();
         try (ExecutorService guessers = Executors.newCachedThreadPool()) {
@@ -110,7 +110,8 @@ final class CredentialsTest {
                 });
             }
             lineIsFull.join();
-            assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
+            assertThat(logins.verify("ann", "open sésame", newConnection()).signIn())
+                    .isEqualTo(SignIn.CONFIRMED);
         }
     }
 
@@ -127,8 +128,8 @@ final class CredentialsTest {
         Logins logins = new Logins(catalog, SECRET, line);
         Logins.Client hers = newConnection();
         Logins.Client guesser = newConnection();
-        assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
-        assertThat(logins.verify("ann", "a guess", guesser)).isEqualTo(SignIn.REFUSED);
+        assertThat(logins.verify("ann", "open sésame", hers).signIn()).isEqualTo(SignIn.CONFIRMED);
+        assertThat(logins.verify("ann", "a guess", guesser).signIn()).isEqualTo(SignIn.REFUSED);
 
         FairQueue.Ticket hashing = line.join("another");
         IntStream.range(0, 4).forEach(party -> line.join("party " + party));
@@ -138,7 +139,7 @@ final class CredentialsTest {
             }
             assertThatThrownBy(() -> logins.verify("admin", "a guess", client)).isInstanceOf(Logins.Busy.class);
         }
-        assertThat(logins.verify("ann", "open sésame", hers)).isEqualTo(SignIn.CONFIRMED);
+        assertThat(logins.verify("ann", "open sésame", hers).signIn()).isEqualTo(SignIn.CONFIRMED);
         line.leave(hashing);
     }
 
@@ -153,7 +154,7 @@ final class CredentialsTest {
         var line = new FairQueue(new FairQueue.Limits(1, 0, 4, 4), _ -> false, System::nanoTime);
         Logins logins = new Logins(catalog, SECRET, line);
         Logins.Client guesser = newConnection();
-        assertThat(logins.verify("ann", "a guess", guesser)).isEqualTo(SignIn.REFUSED);
+        assertThat(logins.verify("ann", "a guess", guesser).signIn()).isEqualTo(SignIn.REFUSED);
 
         var lineIsFull = new CompletableFuture<Void>();
         try (ExecutorService guessers = Executors.newCachedThreadPool()) {
@@ -170,7 +171,8 @@ final class CredentialsTest {
                 });
             }
             lineIsFull.join();
-            assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
+            assertThat(logins.verify("ann", "open sésame", newConnection()).signIn())
+                    .isEqualTo(SignIn.CONFIRMED);
         }
     }
 
@@ -185,8 +187,9 @@ final class CredentialsTest {
         });
         var line = new FairQueue(new FairQueue.Limits(1, 0, 4, 4), _ -> false, System::nanoTime);
         Logins logins = new Logins(catalog, SECRET, line);
-        assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
-        assertThat(logins.verify("ann", "a guess", newConnection())).isEqualTo(SignIn.REFUSED);
+        assertThat(logins.verify("ann", "open sésame", newConnection()).signIn())
+                .isEqualTo(SignIn.CONFIRMED);
+        assertThat(logins.verify("ann", "a guess", newConnection()).signIn()).isEqualTo(SignIn.REFUSED);
 
         FairQueue.Ticket hashing = line.join("another");
         var lineIsFull = new CompletableFuture<Void>();
@@ -202,7 +205,8 @@ final class CredentialsTest {
             }
             lineIsFull.join();
             try {
-                assertThat(logins.verify("ann", "open sésame", newConnection())).isEqualTo(SignIn.CONFIRMED);
+                assertThat(logins.verify("ann", "open sésame", newConnection()).signIn())
+                        .isEqualTo(SignIn.CONFIRMED);
             } finally {
                 line.leave(hashing);
             }
@@ -253,7 +257,7 @@ final class CredentialsTest {
                 return null;
             });
             try {
-                return logins.verify("ann", "open sésame", hers);
+                return logins.verify("ann", "open sésame", hers).signIn();
             } finally {
                 turnedAway.release();
             }

@@ -29,7 +29,8 @@ final class ReplacedViewsTest {
             Optional.empty(),
             Optional.empty(),
             false,
-            Map.of());
+            Map.of(),
+            0);
 
     @Test
     void aStoredViewPassesToItsReplacerAndKeepsItsGrants() {

@@ -201,7 +201,7 @@ public final class Commands {
             ConnectorScope scope =
                     call.transaction().map(handle -> scopes.of(handle, session)).orElse(own);
             SignIn.requireConfirmed(session.getIdentity().getExtraCredentials());
-            scope.identify(session.getUser());
+            scope.identify(session.getIdentity());
             Command command = parse(call.sql());
             if (!command.onlyReads()) {
                 Unloads.checkMayChange(

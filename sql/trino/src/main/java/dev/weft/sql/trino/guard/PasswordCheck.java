@@ -31,14 +31,14 @@ record PasswordCheck(Logins logins) implements Authenticator {
                 .orElseThrow(() -> new AuthenticationException("This cluster needs a password", CHALLENGE));
         String user = credentials.getUser();
         try {
-            SignIn signIn =
+            Logins.Verdict verdict =
                     logins.verify(user, asTyped(credentials.getPassword().orElseThrow()), HostFilter.clientOf(request));
-            if (signIn == SignIn.REFUSED) {
+            if (verdict.signIn() == SignIn.REFUSED) {
                 throw new AuthenticationException("Wrong user name or password", CHALLENGE);
             }
             return Identity.forUser(user)
                     .withPrincipal(new BasicPrincipal(user))
-                    .withExtraCredentials(signIn.credentials())
+                    .withExtraCredentials(verdict.credentials())
                     .build();
         } catch (Logins.Busy e) {
             // Trino's clients try again by themselves after this status.

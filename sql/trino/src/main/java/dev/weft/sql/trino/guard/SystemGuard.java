@@ -4,9 +4,11 @@ import com.google.common.collect.Sets;
 import dev.weft.sql.tables.access.Access;
 import dev.weft.sql.tables.access.Permissions;
 import dev.weft.sql.tables.access.SignIn;
+import dev.weft.sql.tables.accounts.SenderMark;
 import dev.weft.sql.tables.connector.scope.OpenScopes;
 import dev.weft.sql.trino.attach.AttachedDoor;
 import io.trino.plugin.base.security.DefaultSystemAccessControl;
+import io.trino.spi.QueryId;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.CatalogSchemaRoutineName;
@@ -36,6 +38,13 @@ public final class SystemGuard extends DefaultSystemAccessControl {
     public SystemGuard(Access access, OpenScopes scopes) {
         this.scopes = scopes;
         this.access = access;
+    }
+
+    /** Trino asks this when a statement leaves its first queue. One that reads the catalog is checked at its snapshot too. */
+    @Override
+    public void checkCanExecuteQuery(Identity identity, QueryId query) {
+        SenderMark.requireNoNamesake(
+                access.permissions(identity.getUser()).snapshot(), identity.getUser(), identity.getExtraCredentials());
     }
 
     /** Weft takes these two statements before Trino sees them. Trino's own would change one gateway alone. */

@@ -70,7 +70,7 @@ final class CatalogOutageTest {
         Logins logins = new Logins(cutOff, secret, 1);
         assertThatThrownBy(() -> logins.verify("admin", "a guess", here)).isInstanceOf(Logins.Unknown.class);
 
-        SignIn signIn = logins.verify("admin", Logins.firstPassword(secret), here);
+        Logins.Verdict signIn = logins.verify("admin", Logins.firstPassword(secret), here);
         var context = new ConnectorSecurityContext(
                 new ConnectorScope("id"),
                 ConnectorIdentity.forUser("admin")

@@ -14,6 +14,7 @@ import dev.weft.sql.spi.query.FileShare;
 import dev.weft.sql.spi.query.FrozenTables;
 import dev.weft.sql.spi.query.InternalQuery;
 import dev.weft.sql.spi.statement.StatementScope;
+import dev.weft.sql.tables.accounts.SenderMark;
 import dev.weft.sql.tables.catalog.WeftError;
 import dev.weft.sql.tables.connector.handle.ChangeReads;
 import dev.weft.store.Lease;
@@ -23,6 +24,7 @@ import dev.weft.store.Store;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.security.ConnectorIdentity;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -62,6 +64,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private boolean oneStatement;
     private boolean manyStatements;
     private String user;
+    private Map<String, String> credentials = Map.of();
     private boolean closed;
     private Optional<Outages.OfStatement> waits = Optional.empty();
 
@@ -88,6 +91,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     public synchronized Snapshot snapshot() {
         if (snapshot == null) {
             Snapshot base = internal.flatMap(InternalQuery::snapshot).orElseGet(this::pin);
+            SenderMark.requireNoNamesake(base, user, credentials);
             List<Entry> frozen = new ArrayList<>();
             internal.map(InternalQuery::frozen)
                     .ifPresent(tables ->
@@ -130,8 +134,11 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
      * Records who sent the statement. Only the first call counts, since later ones can come from inside a view, in the
      * name of its owner.
      */
-    public synchronized void identify(String sender) {
-        user = Objects.requireNonNullElse(user, sender);
+    public synchronized void identify(ConnectorIdentity sender) {
+        if (user == null) {
+            user = sender.getUser();
+            credentials = sender.getExtraCredentials();
+        }
     }
 
     @Override

@@ -94,7 +94,7 @@ public final class OpenScopes {
         if (scope == null) {
             throw new TrinoException(GENERIC_USER_ERROR, "The statement has ended");
         }
-        scope.identify(session.getUser());
+        scope.identify(session.getIdentity());
         internalQuery(session.getTraceToken(), session.getUser()).ifPresent(scope::serve);
         return scope;
     }

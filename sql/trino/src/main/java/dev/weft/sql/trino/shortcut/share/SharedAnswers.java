@@ -14,6 +14,7 @@ import dev.weft.cluster.base.Heap;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Snapshot;
 import dev.weft.sql.tables.accounts.Accounts;
+import dev.weft.sql.tables.accounts.SenderMark;
 import dev.weft.sql.trino.admission.Admission;
 import dev.weft.sql.trino.guard.ListenerSettings;
 import dev.weft.sql.trino.shortcut.statement.Answer;
@@ -222,6 +223,8 @@ public final class SharedAnswers {
         var reader = new Reader(follower.question, asker.user());
         if (follower.snapshot.isEmpty()) {
             Snapshot snapshot = catalog.snapshot();
+            SenderMark.requireNoNamesake(
+                    snapshot, asker.user(), asker.session().getIdentity().getExtraCredentials());
             boolean permitted = !rightsDiffer
                     || (rights.getIfPresent(reader) instanceof Basis known
                             && known.holdsFor(asker.session(), snapshot));
