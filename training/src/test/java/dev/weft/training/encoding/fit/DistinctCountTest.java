@@ -23,6 +23,6 @@ final class DistinctCountTest {
             }
         }
         count.standFor(ONE_IN);
-        assertThat((double) count.estimate() / (ROWS / 2 / repeats)).isBetween(0.7, 1.3);
+        assertThat(count.estimate() * 2.0 * repeats / ROWS).isBetween(0.7, 1.3);
     }
 }
