@@ -142,6 +142,7 @@ final class TableCommitterTest {
                 .isEqualTo(4);
 
         assertThat(list(TupleDomain.all())).containsExactly(files.get(4L));
+        assertThat(node.catalog().snapshot().scan(Tables.HISTORY)).isEmpty();
         assertThat(new TableHistory(store, node.catalog().snapshot(), table(), HistoryHorizon.ALL).kept())
                 .extracting(PastVersion::number)
                 .containsExactly(1L);

@@ -52,6 +52,7 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
     private final Set<String> keysKept = new HashSet<>();
     private final Map<String, Entry> versionsRead = new HashMap<>();
     private final Set<SchemaTableName> scanned = new HashSet<>();
+    private final Set<SchemaTableName> readAhead = new HashSet<>();
     private final Map<Object, Object> remembered = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
     private Optional<InternalQuery> internal = Optional.empty();
@@ -237,6 +238,15 @@ public final class ConnectorScope implements ConnectorTransactionHandle, Stateme
 
     synchronized boolean hasScanned(SchemaTableName table) {
         return scanned.contains(table);
+    }
+
+    /** Notes that a read by time has found a version of the table that the snapshot lacks. */
+    synchronized void noteReadAhead(SchemaTableName table) {
+        readAhead.add(table);
+    }
+
+    synchronized boolean hasReadAhead(SchemaTableName table) {
+        return readAhead.contains(table);
     }
 
     /** Computes a value once for the statement. The key's class tells values of different types apart. */

@@ -2,6 +2,7 @@ package dev.weft.sql.tables.connector.scope;
 
 import static io.trino.spi.StandardErrorCode.INVALID_ARGUMENTS;
 import static io.trino.spi.StandardErrorCode.NOT_SUPPORTED;
+import static io.trino.spi.StandardErrorCode.TRANSACTION_CONFLICT;
 
 import dev.weft.sql.spi.function.TableFunction;
 import dev.weft.sql.spi.table.TableProvider;
@@ -100,6 +101,7 @@ public final class NameResolver {
                 () -> new TimeTravel(scope, listings, name, stored.table()).versionAt(moment));
         OptionalLong number = OptionalLong.of(version.number());
         if (version.number() > stored.table().current().number()) {
+            scope.noteReadAhead(name);
             // The snapshot lacks it, so it could not be found by its number.
             scope.remember(
                     new Lookup(name, number),
@@ -116,7 +118,21 @@ public final class NameResolver {
     /** Resolves a scan that is about to run, as {@link #source} does, and notes that the statement reads the table. */
     public ResolvedTable beginScan(ScanHandle scan) {
         scope.noteScan(scan.name(), scan.version().isEmpty());
+        if (scan.version().isEmpty()) {
+            checkNotOvertaken(scan.name());
+            ListingName.parse(scan.name()).map(ListingName::table).ifPresent(this::checkNotOvertaken);
+        }
         return source(scan);
+    }
+
+    /** A table's present must not lack rows that its past has. All reads by time are resolved before any scan begins. */
+    private void checkNotOvertaken(SchemaTableName table) {
+        if (scope.hasReadAhead(table)) {
+            throw new TrinoException(
+                    TRANSACTION_CONFLICT,
+                    "A commit to '%s' of that time was still under way when this statement began; nothing was changed, try again"
+                            .formatted(table));
+        }
     }
 
     /** The table as the statement saw it, if the statement has read its current rows. */

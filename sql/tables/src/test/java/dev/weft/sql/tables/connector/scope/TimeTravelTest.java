@@ -17,10 +17,12 @@ import dev.weft.sql.tables.catalog.TableOperation;
 import dev.weft.sql.tables.catalog.TableRules;
 import dev.weft.sql.tables.catalog.TableVersion;
 import dev.weft.sql.tables.catalog.manifest.ManifestTree;
+import dev.weft.sql.tables.connector.handle.ScanHandle;
 import dev.weft.store.Store;
 import dev.weft.store.node.StoreNode;
 import dev.weft.testkit.MemoryCluster;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.predicate.TupleDomain;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -138,6 +140,24 @@ final class TimeTravelTest {
         assertThat(versionAt(statement, -5)).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "t$versions", "t$files"})
+    void aStatementDoesNotReadAPastThatIsAheadOfItsPresent(String read) {
+        commitAt(-50);
+        NameResolver statement = begin();
+        commitAt(-10);
+        var name = new SchemaTableName("main", read);
+        ScanHandle present = scanOf(name, OptionalLong.empty());
+
+        assertThat(versionAt(statement, -15)).isEqualTo(1);
+        assertThatCode(() -> statement.beginScan(present)).doesNotThrowAnyException();
+
+        assertThat(versionAt(statement, -5)).isEqualTo(2);
+        assertThatCode(() -> statement.beginScan(scanOf(NAME, OptionalLong.of(2))))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> statement.beginScan(present)).hasMessageContaining("still under way");
+    }
+
     @Test
     void aTransactionKeepsTheVersionsThatItsSnapshotHad() {
         IntStream.of(-50, -40).forEach(this::commitAt);
@@ -186,6 +206,18 @@ final class TimeTravelTest {
 
     private long versionAt(NameResolver statement, int minute) {
         return statement.versionAt(NAME, at(minute).toEpochMilli()).orElseThrow();
+    }
+
+    private static ScanHandle scanOf(SchemaTableName name, OptionalLong version) {
+        return new ScanHandle(
+                name,
+                version,
+                Optional.empty(),
+                TupleDomain.all(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                false);
     }
 
     private Instant at(int minute) {
