@@ -39,3 +39,11 @@ It makes a merge about a quarter slower. These are the seconds of an `optimize` 
 | 6 million rows of four numbers | 1.27 (1.15 to 1.39) | 1.59 (1.55 to 1.68) |
 | 2 million short texts | 1.07 (0.99 to 1.23) | 1.32 (1.22 to 1.43) |
 | 150,000 vectors of 128 | 0.92 (0.87 to 1.01) | 1.22 (1.09 to 1.40) |
+
+## Tried by someone who did not write it
+
+**The read-back gave no false alarm.** bcc05fe3 wrote 45 types, each plain and in an array, a map and a row, with extremes, NULLs, both zeros and odd NaNs. After the upgrade each table got more rows, a deletion and a new column, and 15 were widened. All 45 folds succeeded, and the third of the rows that was compared read the same before and after.
+
+**The layers held.** For two minutes four clients deleted, updated and merged their own rows in the same 40 partitions, beside `optimize`, while each of three gateways was killed once. All 196 comparisons with their models agreed, after 159 confirmed changes and 37 that failed or got no answer.
+
+Rows of many megabytes, layers of over 50,000 lines and many `LIMIT`s at once were not tried again.

@@ -373,6 +373,8 @@ Its last full collection had left 539 MB, which is less than it had survived sec
 - **`WorkerLossTest` had become weaker.** Merging left Trino's tasks, so the check for a second attempt went, and the test would have passed had no step met the paused worker. Only odds stood in for it: each of 25 steps draws
   one of three workers. Nothing showed such a step from outside, so the gateway now logs one that gets no answer, and the test demands that line for the paused worker's port.
 
+**The write-off's test in `TableCommitterTest` is stricter, and has its old check back.** It had asked that no earlier version keep a record in the catalog. When write-offs began to keep the whole versions, it asked instead that just version 1 be kept. A second reader made the write-off keep a version with a lost file: the new check failed, and the old one passed, since it does not see pages. The old one still holds, so the test now has both.
+
 ## More schedules with sick nodes
 
 `keepsThemWhileNodesAreSickOrAway` failed on d4cf0914 with every promise kept: none of its 20 schedules any longer had a node take tiles over, which it demands as proof of its reach. With 4219f97a taken back, which measures spares again, it happens four times.

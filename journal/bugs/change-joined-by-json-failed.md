@@ -15,3 +15,5 @@
 **Cost.** Such a join's keys do not narrow the change's conflicts.
 
 **Seen to fail.** The same statements failed on bcc05fe3 for the tester. The script itself was not run without the fix.
+
+**Seen to fail.** A second tester ran the script against bcc05fe3, where each of its three changes by `JSON` ended in "Internal error".

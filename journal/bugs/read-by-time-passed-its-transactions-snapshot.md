@@ -14,6 +14,6 @@
 
 **What was not chosen.** A transaction could wait for the commits under way before it takes its snapshot. That would put the slowest disk into every transaction, for the sake of a few milliseconds' moments.
 
-**Cost.** Such a read fails with `TRANSACTION_CONFLICT`. A single statement still adds those commits to its reads by time, and not to its other reads.
+**Cost.** Such a read fails with `TRANSACTION_CONFLICT`. A single statement still adds those commits to its reads by time, [unless it also reads that table plainly](statement-read-a-past-ahead-of-its-present.md).
 
 **Seen to fail.** The test fails with the fix taken out.

@@ -10,6 +10,8 @@
 
 **Cause.** The target's scan waited 30 s for the join's keys, and keys that came later were never noted.
 
-**Fix.** It waits for a day. The test checks only that, since showing the conflict takes over half a minute. It was not run without the fix.
+**Fix.** It waits for a day. The test checks only that, since showing the conflict takes over half a minute. It fails with the 30 s put back.
 
 **Cost.** The target's scan no longer starts beside a source that is slower than 30 s.
+
+**A second tester** looked for a scan that now waits for ever. On three nodes, 406 changes ran, drawn from nine forms of join and subquery, 19 sources and three layouts. The sources included empty ones, limits, shared results and the target itself. All but three ended within 25 s. Those compared over a billion pairs by `IS NOT DISTINCT FROM` on a busy machine, and the one that was repeated alone took 9 s. A source that failed ended its statement at once. A `MERGE` with a source of 27 s outlasted a killed node and an `UPDATE` of another row.
