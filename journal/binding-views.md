@@ -88,3 +88,17 @@ One listed an older release's batch, which is refused with or without a view. Th
 
 Models over two layers of views went on with the same 12,000 rows, and one old view that was restored by itself kept its meaning beside the changed tables. A filter through both layers gave the same plan, and read one split.
 The changed expectations of `views-of-stars.sql` and `views.sql` are what the views meant when they were made. One lacked an `ORDER BY`.
+
+## Tried by someone who did not write it
+
+This concerns format 6.
+
+| Trial | Result |
+|---|---|
+| 99 views over nested rows, arrays and maps, through `WITH`, joins, patterns, `PIVOT`, `NEAREST`, other views and `predict`, while all fields changed places and every row gained one | All kept their rows, except [in the query of a function's open input](bugs/view-took-fields-by-place-in-a-functions-input.md), which is mended |
+| 61 such views made by 45dc9e81 and upgraded through bcc05fe3, 61 made by bcc05fe3, and 2,000 small ones, with all three nodes killed three times during the upgrade | The 122, and a sample of 100, gave the same rows. But the gateways [served before all were bound](bugs/gateway-served-before-its-views-were-bound.md), which is mended |
+| The backups of both releases, restored, and the fields moved afterwards | The same rows |
+| 27 large views: unions of 500 columns or 300 fields, lists of up to 8,000 rows, and 24 layers | Three that bcc05fe3's upgrade had left unreadable read again. [One no longer did](bugs/view-of-many-wide-rows-exceeds-the-planning-budget.md) |
+
+`ColumnUses.handedOn` errs for `LATERAL (SELECT o.total a, i.total b FROM orders i)`, where Trino drops the origin of `a` and keeps that of `b`. Trino refuses each such subquery that we tried, so no answer was wrong.
+Views in attached catalogs were not tried.

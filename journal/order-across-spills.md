@@ -25,3 +25,11 @@ We read what `PropertyDerivations` and `StreamPropertyDerivations` say of each, 
 A model's source is planned by the same rules, and our optimizers for it only add keys to sorts.
 
 **A wrong guess.** We expected the false constants to split the groups of a `GROUP BY`, and nine statements that aimed at that were right, since an exchange lay in between and erased the notes. It was `ORDER BY ... LIMIT` that showed them, on twelve rows.
+
+## Tried by someone who did not write it
+
+All ran with the thresholds for spilling at zero.
+
+- 1,119 drawn queries, over 40 and over 20,000 rows, gave DuckDB's answers. They had correlated subqueries and `LATERAL`s under sorts, limits, windows and groupings. Another 474 were refused as unsupported.
+- 698 drawn row patterns, with `FIRST`, `LAST`, `PREV`, `NEXT`, `CLASSIFIER`, subsets and aggregates in their definitions, gave the matches of a plain search by backtracking.
+- Of 27 statements written against the mends, 12 were refused and one was wrong: [a subquery of two columns in a `LATERAL`](bugs/subquery-of-two-columns-in-a-lateral-was-not-null.md), which is mended.

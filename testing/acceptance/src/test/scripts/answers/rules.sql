@@ -63,6 +63,12 @@ WITH t(n) AS (VALUES 100) SELECT sum(n) total FROM (WITH RECURSIVE t(n) AS (VALU
 > total
 > 6
 
+-- A correlated subquery of several columns is NULL without a match, also within a LATERAL.
+SELECT id, r IS NULL lacks FROM (VALUES 1, 2) a(id), LATERAL (SELECT (SELECT z, s FROM (VALUES (2, 5, 'a'), (4, 6, 'b')) c(id, z, s) WHERE c.id = a.id) r) ORDER BY id;
+> id | lacks
+> 1 | true
+> 2 | false
+
 -- PIVOT gives each key once.
 SELECT * FROM (VALUES (1, 2, 'x', 5)) t(a, b, k, v) PIVOT (sum(v) FOR k IN ('x' AS x) GROUP BY GROUPING SETS ((a, b), (t.a))) ORDER BY b;
 > A | B | X

@@ -64,3 +64,26 @@ TABLE by_name ORDER BY id;
 > 3 | NULL | NULL | NULL | true
 TABLE compared;
 > ERROR: line 1:1: View 'weft.answers_views_of_fields.compared' is stale: Column reference 'weft.answers_views_of_fields.orders.total.cost' is invalid; replace the view
+
+-- The same holds in the query that picks a table function's rows, whose table stays open to new columns.
+CREATE TABLE sales AS SELECT * FROM (VALUES (1, 0, ROW(10 AS price, 1 AS cost)), (2, 0, ROW(1 AS price, 10 AS cost))) v(id, spare, total);
+> changed: 2
+CREATE VIEW picked AS SELECT id FROM TABLE(exclude_columns(TABLE(SELECT * FROM sales WHERE total = (10, 1)), DESCRIPTOR(spare)));
+CREATE VIEW picked_first AS SELECT id FROM TABLE(exclude_columns(TABLE(SELECT * FROM sales ORDER BY total LIMIT 1) s, DESCRIPTOR(spare)));
+CREATE VIEW picked_within AS SELECT id, total[1] p FROM TABLE(exclude_columns(
+    TABLE(SELECT * FROM sales s WHERE (SELECT total[1] FROM (SELECT s.total)) > 5 AND s.total.cost = 1), DESCRIPTOR(spare)));
+CREATE VIEW picked_by_star AS SELECT id FROM TABLE(exclude_columns(TABLE(SELECT * FROM sales s WHERE (SELECT total[1] FROM (SELECT s.*)) > 5), DESCRIPTOR(spare)));
+CREATE OR REPLACE TABLE sales AS SELECT id, spare, ROW(total.cost AS cost, total.price AS price) total FROM sales;
+> changed: 2
+TABLE picked;
+> id
+> 1
+TABLE picked_by_star;
+> id
+> 1
+TABLE picked_first;
+> id
+> 2
+TABLE picked_within;
+> id | p
+> 1 | 10

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,21 @@ final class LargeViewsTest {
             assertThat((String) sql.value(
                             "SELECT view_definition FROM information_schema.views WHERE table_schema = 'wide_views'"))
                     .hasSizeLessThan(10_000);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "view-of-many-wide-rows-exceeds-the-planning-budget", failsWith = "memory limit")
+    void aShortViewOfManyUsesOfAWideRowIsRead() {
+        try (Sql sql = LocalCluster.shared().connectToNewSchema("views_of_wide_rows")) {
+            sql.execute(IntStream.range(0, 300)
+                    .mapToObj(i -> "%d AS sensor_reading_channel_%d".formatted(i, i))
+                    .collect(joining(", ", "CREATE TABLE readings AS SELECT 1 site, ROW(", ") channels")));
+            sql.execute(IntStream.range(0, 96)
+                    .mapToObj("SELECT * FROM readings WHERE site = %d"::formatted)
+                    .collect(joining(" UNION ALL ", "CREATE VIEW sites AS ", "")));
+
+            assertThat(sql.value("SELECT count(*) FROM sites")).isEqualTo(1L);
         }
     }
 

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +32,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EarlierViews implements Extension, AutoCloseable {
     private static final Logger LOG = Logger.get(EarlierViews.class);
-    private static final Duration START_DELAY_MAX = Duration.ofSeconds(30);
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration PAUSE_MAX = Duration.ofMinutes(1);
 
     private static final int PIECE_BYTES = 256 << 10;
 
     private final Catalog catalog;
+
+    /** How long the gateway's start waits for the next view. It waits for any number of them, but not for one that hangs. */
+    private final Duration patience;
+
+    private final AtomicLong viewsBound = new AtomicLong();
 
     /** The views whose bound record would not fit in a transaction. They are bound for each read. */
     private final Set<Entry> tooLarge = new HashSet<>();
@@ -49,7 +55,12 @@ public final class EarlierViews implements Extension, AutoCloseable {
     private Snapshot atStart = Snapshot.EMPTY;
 
     public EarlierViews(Catalog catalog) {
+        this(catalog, PATIENCE);
+    }
+
+    EarlierViews(Catalog catalog, Duration patience) {
         this.catalog = catalog;
+        this.patience = patience;
     }
 
     /** A step of the migration to format 6. It needs no engine, so it also makes room for the views that cannot be analysed. */
@@ -83,8 +94,14 @@ public final class EarlierViews implements Extension, AutoCloseable {
                 tried.countDown();
             }
         });
-        if (!Uninterruptibles.awaitUninterruptibly(tried, START_DELAY_MAX)) {
-            LOG.warn("Views of an earlier release are still being bound");
+        long seen = 0;
+        while (!Uninterruptibles.awaitUninterruptibly(tried, patience)) {
+            if (viewsBound.get() == seen) {
+                LOG.warn("Views of an earlier release are still being bound");
+                return;
+            }
+            seen = viewsBound.get();
+            LOG.info("%s views of an earlier release are bound; SQL is served after the rest", seen);
         }
     }
 
@@ -126,6 +143,7 @@ public final class EarlierViews implements Extension, AutoCloseable {
                                 change.put(present.key(), viewOf(present).boundAs(text)));
                 return change.build();
             });
+            viewsBound.incrementAndGet();
         } catch (TransactionTooLarge e) {
             tooLarge.add(unbound);
             LOG.warn("The view %s is too large to be bound: %s", Tables.nameOf(unbound.key()), e.getMessage());

@@ -4,6 +4,7 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.weft.cluster.base.Json;
 import dev.weft.cluster.catalog.Catalog;
 import dev.weft.cluster.catalog.Migration;
@@ -14,12 +15,14 @@ import dev.weft.sql.spi.query.InternalQueries;
 import dev.weft.testkit.MemoryCatalog;
 import io.trino.spi.connector.ConnectorViewDefinition;
 import io.trino.spi.connector.SchemaTableName;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,6 +69,36 @@ final class EarlierViewsTest {
         assertThat(view("c").bound()).isTrue();
     }
 
+    /** Otherwise a table could be built anew before the last of them is bound. */
+    @Test
+    void theStartWaitsForAllViewsWhileTheyAreBeingBound() {
+        for (int i = 0; i < 50; i++) {
+            store(record("v%02d".formatted(i), "SELECT 1", Optional.empty()));
+        }
+
+        try (var _ = upgrade(Duration.ofSeconds(3), text -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            return bound(text);
+        })) {
+            assertThat(view("v49").bound()).isTrue();
+        }
+    }
+
+    @Test
+    void theStartDoesNotWaitForAViewThatHangs() {
+        store(record("v", "SELECT 1", Optional.empty()));
+        var started = new CountDownLatch(1);
+
+        try (var _ = upgrade(Duration.ofMillis(100), text -> {
+            Uninterruptibles.awaitUninterruptibly(started);
+            return bound(text);
+        })) {
+            boolean bound = view("v").bound();
+            started.countDown();
+            assertThat(bound).isFalse();
+        }
+    }
+
     /** So a catalog that was just within its quota is within it afterwards. */
     @Test
     void bindingTakesNoMoreOfTheQuota() {
@@ -107,8 +140,12 @@ final class EarlierViewsTest {
     }
 
     private EarlierViews upgrade(UnaryOperator<String> binder) {
+        return upgrade(Duration.ofMinutes(1), binder);
+    }
+
+    private EarlierViews upgrade(Duration patience, UnaryOperator<String> binder) {
         MIGRATION.bringUpToDate(catalog);
-        var views = new EarlierViews(catalog);
+        var views = new EarlierViews(catalog, patience);
         views.gatewayStarted(Reflection.newProxy(
                 InternalQueries.class,
                 (_, _, arguments) -> binder.apply(((ConnectorViewDefinition) arguments[0]).getOriginalSql())));

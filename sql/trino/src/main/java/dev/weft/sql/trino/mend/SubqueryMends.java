@@ -28,7 +28,6 @@ import io.trino.sql.tree.NodeRef;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -95,12 +94,15 @@ public final class SubqueryMends {
         PlanNode padded = subquery;
         if (subquery instanceof ProjectNode row
                 && row.getSource() instanceof EnforceSingleRowNode single
-                && !Collections.disjoint(
-                        SymbolsExtractor.extractUnique(single),
-                        ((PlanNode) PrivateMethod.call(outer, "getRoot")).getOutputSymbols())) {
+                && isCorrelated(single)) {
             padded = new EnforceSingleRowNode(single.getId(), row.replaceChildren(single.getSources()));
         }
         return original.invoke(planner, outer, padded, query, type, condition, mappings);
+    }
+
+    /** With any query around it: within a {@code LATERAL}, the nearest has no columns. */
+    private static boolean isCorrelated(PlanNode subquery) {
+        return !SymbolsExtractor.extractOutputSymbols(subquery).containsAll(SymbolsExtractor.extractUnique(subquery));
     }
 
     @Fault(

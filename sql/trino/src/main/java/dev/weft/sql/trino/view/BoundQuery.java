@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a query so that it reads each source through a list of the columns that it needs, as {@code (SELECT "weft.s.t".a FROM t "weft.s.t") t}.
@@ -117,6 +118,8 @@ final class BoundQuery {
                 });
         uses.expressions(GroupingOperation.class).forEach(this::locateColumns);
         uses.mentions().forEach(mention -> follow(mention, unnamed.contains(mention.expression())));
+        uses.all(Table.class)
+                .forEach(table -> uses.pickerOf(table).ifPresent(picker -> nameFields(table, picker, unnamed)));
         uses.stars().forEach(this::expand);
         // An edit takes in those inside it.
         edits.stream()
@@ -238,6 +241,27 @@ final class BoundQuery {
         edits.add(new Edit(span, () -> tokens.text(span) + " " + name));
     }
 
+    /** An open input has no list, so its rows are built anew wherever the query that picks from it names them. */
+    private void nameFields(Table table, QuerySpecification picker, Set<Expression> unnamed) {
+        var within = new Span(tokens.startOf(picker), tokens.startOf(picker) + QueryTokens.lengthOf(picker));
+        Set<Field> columns = Sets.newIdentityHashSet();
+        columns.addAll(fieldsOf(withAlias(table)));
+        columns.addAll(fieldsOf(picker));
+        for (Mention mention : uses.mentions()) {
+            Field field = mention.field();
+            if (!columns.contains(field) || !(placeOf(mention) instanceof Integer start) || !within.contains(start)) {
+                continue;
+            }
+            var span = new Span(start, start + QueryTokens.lengthOf(mention.expression()));
+            String column = tokens.text(span);
+            String value = byName(field, column);
+            if (!value.equals(column)) {
+                String alias = unnamed.contains(mention.expression()) ? " AS " + nameOf(field) : "";
+                edits.add(new Edit(span, () -> value + alias));
+            }
+        }
+    }
+
     /** The parser does not say where the names in a {@code GROUPING} stand. */
     private void locateColumns(GroupingOperation grouping) {
         int start = tokens.startOf(grouping) + 2;
@@ -247,14 +271,18 @@ final class BoundQuery {
         }
     }
 
+    /** A star of an outer relation is analysed as mentions that stand nowhere. */
+    private @Nullable Integer placeOf(Mention mention) {
+        return mention.isLocated()
+                ? Integer.valueOf(tokens.startOf(mention.name().getFirst()))
+                : groupedAt.get(mention.expression());
+    }
+
     /** @param namesAColumn whether a query's column takes its name from this mention */
     private void follow(Mention mention, boolean namesAColumn) {
         List<Identifier> parts = mention.name();
         Field field = mention.field();
-        Integer start = parts.isEmpty() || parts.getFirst().getLocation().isEmpty()
-                ? groupedAt.get(mention.expression())
-                : Integer.valueOf(tokens.startOf(parts.getFirst()));
-        // A star of an outer relation is analysed as mentions that stand nowhere.
+        Integer start = placeOf(mention);
         if (start == null) {
             return;
         }
@@ -367,9 +395,14 @@ final class BoundQuery {
     }
 
     private String selected(Field field, String column, String name) {
+        String value = byName(field, column);
+        return value.equals(column) && column.endsWith("." + name) ? column : value + " AS " + name;
+    }
+
+    private String byName(Field field, String column) {
         String value = new NamedFields(() -> makeUp("part")).of(column, field.getType(), uses.ofValuesOf(field));
         namesFields |= !value.equals(column);
-        return value.equals(column) && column.endsWith("." + name) ? column : value + " AS " + name;
+        return value;
     }
 
     static boolean haveOwnNames(Collection<Optional<String>> names) {

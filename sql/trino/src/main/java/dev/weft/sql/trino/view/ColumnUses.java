@@ -40,6 +40,7 @@ import io.trino.sql.tree.TableSubquery;
 import io.trino.sql.tree.With;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +55,12 @@ final class ColumnUses {
     private static final PrivateField<Map<NodeRef<Node>, Scope>> SCOPES = PrivateField.of(Analysis.class, "scopes");
 
     /** @param name begins with the column's, and may go on into its value */
-    record Mention(Expression expression, List<Identifier> name, Field field) {}
+    record Mention(Expression expression, List<Identifier> name, Field field) {
+        /** Those that a star of an outer relation stands for are not. */
+        boolean isLocated() {
+            return !name.isEmpty() && name.getFirst().getLocation().isPresent();
+        }
+    }
 
     /** @param fields those of the relations beneath it, or none if it stands for the parts of a value */
     record Star(AllColumns item, QuerySpecification select, List<Field> fields) {}
@@ -72,7 +78,9 @@ final class ColumnUses {
     private final List<Mention> mentions = new ArrayList<>();
     private final List<Star> stars = new ArrayList<>();
     private final Multimap<Origin, ValueUse> needed = HashMultimap.create();
-    private final Set<Node> openInputs = Sets.newIdentityHashSet();
+
+    /** For the table of each open input, that input. */
+    private final IdentityHashMap<Table, Relation> openInputs = new IdentityHashMap<>();
 
     ColumnUses(Analysis analysis) {
         this.analysis = analysis;
@@ -93,7 +101,10 @@ final class ColumnUses {
         all(TableFunctionInvocation.class)
                 .flatMap(this::inputsOf)
                 .forEach(input -> openTable(input)
-                        .ifPresentOrElse(openInputs::add, () -> visibleIn(input).forEach(this::need)));
+                        .filter(this::locatesRows)
+                        .ifPresentOrElse(
+                                table -> openInputs.put(table, input),
+                                () -> visibleIn(input).forEach(this::need)));
     }
 
     List<Mention> mentions() {
@@ -114,7 +125,16 @@ final class ColumnUses {
 
     /** Whether it is all that a table function reads. A model picks its own columns, so it must see those that its table has by then. */
     boolean isOpenInput(Table table) {
-        return openInputs.contains(table);
+        return openInputs.containsKey(table);
+    }
+
+    /** The query that picks an open input's rows, if one does. */
+    Optional<QuerySpecification> pickerOf(Table table) {
+        Relation input = openInputs.get(table);
+        return (input instanceof AliasedRelation aliased ? aliased.getRelation() : input)
+                        instanceof TableSubquery subquery
+                ? Optional.of((QuerySpecification) subquery.getQuery().getQueryBody())
+                : Optional.empty();
     }
 
     /** The analysed relations and queries of a kind. Some nodes of Trino's trees leave out children, so those are not walked. */
@@ -262,6 +282,17 @@ final class ColumnUses {
                         .flatMap(this::openTable);
             default -> Optional.empty();
         };
+    }
+
+    /** An open input's rows are built anew at each mention, so each must stand in the text. */
+    private boolean locatesRows(Table table) {
+        Set<Origin> rows = visibleIn(table).stream()
+                .filter(field -> ValueUse.hasRows(field.getType()))
+                .map(Origin::of)
+                .collect(toSet());
+        return mentions.stream()
+                .filter(mention -> rows.contains(Origin.of(mention.field())))
+                .allMatch(Mention::isLocated);
     }
 
     private static boolean seesOtherColumns(Scope scope) {

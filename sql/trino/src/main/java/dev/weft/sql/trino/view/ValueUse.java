@@ -41,7 +41,7 @@ record ValueUse(List<String> path, boolean takesRows) {
                 .filter(_ -> path.getFirst().equals(field.toLowerCase(ENGLISH)));
     }
 
-    private static boolean hasRows(Type type) {
+    static boolean hasRows(Type type) {
         return type instanceof RowType || StoredType.parts(type).stream().anyMatch(ValueUse::hasRows);
     }
 
