@@ -14,6 +14,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 |---|---|---|---|
 | LOSS | [Among five gateways and one witness, two old disks and a paused leader could undo a confirmed change](voucher-helped-a-leader-that-counted-lost-acknowledgements.md) |  | fixed |
 | WRONG | [A transaction's read by time had rows that its snapshot lacked](read-by-time-passed-its-transactions-snapshot.md) | D311 | fixed |
+| WRONG | [One statement's read by time had rows that its plain read lacked](statement-read-a-past-ahead-of-its-present.md) |  | fixed |
 | HANG | [Five gateways stayed stopped when the leader restarted beside a dead gateway and a dead worker](five-gateways-stopped-at-the-leaders-restart.md) | O306 | fixed |
 | HANG | [A leader seated dead workers, and that panel could neither commit nor be replaced](leader-seated-dead-workers.md) | A303 | fixed |
 | HANG | [A leader that could not reach the witnesses kept the lead, and every gateway waited](leader-without-witnesses-kept-the-lead.md) | A301 | fixed |
@@ -890,6 +891,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | HOLE | [A model from format 3 can show a view's readers what it read of that view's table directly](format-3-run-counts-as-read-through-a-view.md) |  | **open** |
 | HOLE | [`INSPECT` alone showed a job's counts](inspect-alone-showed-a-jobs-counts.md) |  | fixed |
 | HOLE | [`REFIT` told a closed owner which guessed categories the source had](refit-confirmed-a-closed-owners-guess.md) |  | fixed |
+| HOLE | [A schema's handover that broke off left its dropped tables to the former owner](broken-off-handover-left-dropped-tables.md) |  | fixed |
+| HOLE | [A dropped user's queued statement ran with the rights of a new user of her name](queued-statement-got-a-namesakes-rights.md) |  | fixed |
+| HOLE | [A transaction regained a view or a table that was moved to a closed schema and dropped](transaction-regained-what-was-moved-and-dropped.md) |  | fixed |
 | PROMISE | [A merge could fail a table's only writer](merge-failed-a-stalled-writer.md) |  | fixed |
 | WRONG | [A read by time missed a commit if the table was then renamed or dropped](read-by-time-missed-a-commit-before-a-rename.md) |  | fixed |
 | HOLE | [Exports and grants could be kept out of the audit log](audit-log-missed-exports-and-grants.md) | G14 | fixed |
