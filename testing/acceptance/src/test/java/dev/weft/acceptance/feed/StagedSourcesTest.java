@@ -89,17 +89,17 @@ final class StagedSourcesTest {
                         .formatted(kind, Files.createDirectory(lake.resolve(kind))));
             }
             sql.execute("""
-                    CREATE TABLE iceberg.main.crates WITH (partitioning = ARRAY['part']) AS
+                    CREATE TABLE iceberg.main.hampers WITH (partitioning = ARRAY['part']) AS
                     SELECT id, sin(id) AS x, sin(id) > 0.1 AS late, id % 2 AS part FROM UNNEST(sequence(1, 9000)) t(id)""");
-            sql.execute("DELETE FROM iceberg.main.crates WHERE id % 3 = 0");
-            sql.execute("CREATE TABLE iceberg.main.heats AS SELECT id, cos(id) AS t FROM iceberg.main.crates");
+            sql.execute("DELETE FROM iceberg.main.hampers WHERE id % 3 = 0");
+            sql.execute("CREATE TABLE iceberg.main.heats AS SELECT id, cos(id) AS t FROM iceberg.main.hampers");
             for (String schema : List.of("main", "parquet.main")) {
-                for (String table : List.of("crates", "heats")) {
+                for (String table : List.of("hampers", "heats")) {
                     sql.execute("CREATE TABLE %s.%s AS TABLE iceberg.main.%2$s".formatted(schema, table));
                 }
             }
             String model =
-                    ", id = 'id', holdout = 0.2) AS SELECT id, x, t, late FROM %1$s.crates JOIN %1$s.heats USING (id) WHERE part = 1";
+                    ", id = 'id', holdout = 0.2) AS SELECT id, x, t, late FROM %1$s.hampers JOIN %1$s.heats USING (id) WHERE part = 1";
             List<Object> stored = trained(staged, model.formatted("main"));
             assertThat(stored.toString()).contains("estimated from a sample");
             for (String kind : List.of("iceberg", "parquet")) {
