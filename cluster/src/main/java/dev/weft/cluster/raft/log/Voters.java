@@ -2,6 +2,7 @@ package dev.weft.cluster.raft.log;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.collect.Sets;
 import dev.weft.cluster.rpc.Address;
 import java.util.Collection;
 import java.util.List;
@@ -23,6 +24,12 @@ public record Voters(Set<Address> current, Set<Address> previous) {
 
     public boolean isMajority(Collection<Address> some) {
         return isMajority(some, current) && (previous.isEmpty() || isMajority(some, previous));
+    }
+
+    /** Whether these are all but one of the voters, or all. While one is being replaced, that must hold of the old ones too. */
+    public boolean isAllButOne(Set<Address> some) {
+        return Stream.of(current, previous)
+                .allMatch(voters -> Sets.difference(voters, some).size() <= 1);
     }
 
     /** Ratis puts ids in JMX names, which may not have colons. */

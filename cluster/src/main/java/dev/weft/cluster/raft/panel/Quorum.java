@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.log.History;
 import dev.weft.cluster.raft.log.Voters;
@@ -82,7 +81,7 @@ public record Quorum(Voters voters, List<Panel> panels) {
         return panel.seats().isEmpty()
                 || (mayLack
                         && lacking == vacant + said.getOrDefault(Word.SILENT, 0L)
-                        && Sets.difference(voters.current(), gateways).size() <= 1
+                        && voters.isAllButOne(gateways)
                         && panel.honoursCore(gateways, seat -> words.get(seat) == Word.AGREES));
     }
 

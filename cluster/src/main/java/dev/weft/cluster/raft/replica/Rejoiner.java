@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 
 /** Questions the other gateways on behalf of a replica that has just started, until {@link RejoinRule} is satisfied. */
 final class Rejoiner {
+    /** The gateway with the longest log has had some elections' time by then. */
+    static final Duration LEADER_PATIENCE = Duration.ofSeconds(8);
+
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** The operator's leave to go on without proof. It holds only in a step that hears every survivor. */
@@ -54,8 +57,7 @@ final class Rejoiner {
      */
     private final Deadline earlierElectionsOver = Deadline.after(Ballot.WINDOW.plusMillis(500));
 
-    /** The gateway with the longest log has had some elections' time by then. */
-    private final Deadline leaderDue = Deadline.after(Duration.ofSeconds(8));
+    private final Deadline leaderDue = Deadline.after(LEADER_PATIENCE);
 
     /** The lock is fair, so that the operator's step gets its turn among the supervisor's. */
     private final Lock stepping = new ReentrantLock(true);
@@ -133,6 +135,7 @@ final class Rejoiner {
         known.addAll(self.voters());
         known.remove(self.address());
         boolean patient = !earlierElectionsOver.passed();
+        boolean hadPromised = othersHavePromised;
         BooleanSupplier answersCount = replica.quorumCaller().watchAnswers();
         List<ReplicaStatus> answers = FanOut.gather(
                 List.copyOf(known),
@@ -160,8 +163,10 @@ final class Rejoiner {
                     ? new Wait(absence + "; " + more)
                     : byWitnesses;
         }
+        // Answers from before a promise may lack what a leader has confirmed since.
         if (unforced instanceof Bound bound
                 && bound.leaderless()
+                && othersHavePromised == hadPromised
                 && leaderDue.passed()
                 && !replica.gate().isForced()) {
             unforced = RejoinRule.withoutTheLongest(self, answers).stream()

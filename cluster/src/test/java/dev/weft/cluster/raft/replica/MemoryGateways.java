@@ -2,7 +2,6 @@ package dev.weft.cluster.raft.replica;
 
 import static dev.weft.cluster.TestCluster.await;
 import static dev.weft.cluster.TestCluster.succeeds;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.io.Closer;
 import dev.weft.cluster.catalog.Catalog;
@@ -14,25 +13,14 @@ import dev.weft.cluster.raft.log.EntryId;
 import dev.weft.cluster.raft.panel.Panel;
 import dev.weft.cluster.raft.panel.WitnessSeat;
 import dev.weft.cluster.rpc.Address;
-import dev.weft.cluster.rpc.Dispatcher;
-import dev.weft.cluster.rpc.Endpoint;
-import dev.weft.cluster.rpc.Peer;
 import dev.weft.cluster.rpc.Rpc;
-import dev.weft.cluster.rpc.RpcFrame;
-import dev.weft.cluster.rpc.RpcMessage;
-import dev.weft.cluster.rpc.Unreachable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -53,7 +41,7 @@ final class MemoryGateways implements Closeable {
     /** Gets the callee and the endpoint's name. It may wait, or throw to leave the call unanswered. */
     volatile BiConsumer<Address, String> beforeCall = (_, _) -> {};
 
-    private final Map<Address, Dispatcher> nodes = new ConcurrentHashMap<>();
+    private final MemoryCalls calls = new MemoryCalls((callee, endpoint) -> beforeCall.accept(callee, endpoint));
     private final Closer parts = Closer.create();
 
     MemoryGateways(Path root, int workerCount) throws IOException {
@@ -94,44 +82,11 @@ final class MemoryGateways implements Closeable {
     }
 
     Rpc node(Address address) {
-        return new Node(address);
+        return calls.node(address);
     }
 
     @Override
     public void close() throws IOException {
         parts.close();
-    }
-
-    private final class Node implements Rpc {
-        private final Dispatcher dispatcher = new Dispatcher();
-
-        Node(Address address) {
-            nodes.put(address, dispatcher);
-        }
-
-        @Override
-        public <Q, R> void handleWithBytes(Endpoint<Q, R> endpoint, Handler<RpcMessage<Q>, RpcMessage<R>> handler) {
-            dispatcher.register(endpoint, handler);
-        }
-
-        @Override
-        public <Q, R> RpcMessage<R> exchange(
-                Peer peer, Endpoint<Q, R> endpoint, RpcMessage<Q> request, Duration timeout) {
-            RpcFrame response;
-            try {
-                response = CompletableFuture.supplyAsync(
-                                () -> answer(peer, Dispatcher.request(endpoint, request)), THREADS)
-                        .orTimeout(timeout.toNanos(), NANOSECONDS)
-                        .join();
-            } catch (CompletionException e) {
-                throw new Unreachable(peer, "no answer", e);
-            }
-            return Dispatcher.result(peer, endpoint, response);
-        }
-
-        private RpcFrame answer(Peer peer, RpcFrame request) {
-            beforeCall.accept(peer.address(), request.name());
-            return Optional.ofNullable(nodes.get(peer.address())).orElseThrow().answer(request);
-        }
     }
 }
