@@ -713,3 +713,11 @@ The outside checker ran twice on three gateways and one worker, which shared thr
 |--:|--:|---|
 | 880417 | 600 | **`ROWS_CHANGE_APART` was broken** in 1 of 119 checks, which became [a bug](bugs/slow-source-conflicted-with-any-change.md). `RESTARTS_UNNOTICED` was broken in 7 of 847: exports that a gateway refused with 503 after its restart was announced. The tester took that for a false alarm, since the reply says to go elsewhere. Three of four targets for recovery were missed |
 | 880418 | 440 | All 39 rules that had something to judge held. Two of four targets were missed |
+
+## After the cures for the catalog's needless stops
+
+Someone who had not written [those](serving-with-the-nodes-that-are-up.md) ran the outside checker once on e047c204, with seed 860417 for 600 s. Three gateways and two workers shared four cores with three builds.
+**All 49 rules that had something to judge held,** through 18 faults of 14 kinds, `RECOVERS` in 43 checks. Of 14,901 statements, 2,947 were confirmed, 1,008 had an unknown outcome, and 10,946 were refused, of which 9,917 could not be sent.
+
+The run is thin. Six rules had nothing to judge: `NO_MINORITY_COMMIT`, `WITNESSES_NEEDED`, `PAST_NOT_SERVED`, `RESTARTS_UNNOTICED`, `SPACE_RETURNS` and `STATUS_TRUTHFUL`. It drew no old disk and no stranded leader, and only one fault could be timed, which met its targets.
+It is from before [two mends](serving-with-the-nodes-that-are-up.md#tried-by-someone-who-did-not-write-it), which concern five gateways.

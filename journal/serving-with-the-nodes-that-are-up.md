@@ -125,3 +125,39 @@ These 75,000 schedules ran on the rules as they stand. None lost, forked or misr
 The outside reproductions A301 to A304, O306, Q9 and H4 hold. After the leader's cut, a well gateway read and committed again in 6 and 7 s.
 
 The model's probes take no time, and it has no heartbeats, no change of voters and no clones. `AbsentGatewayTest`, `LostWitnessesTest` and `ClonedGatewayTest` run the wiring on Ratis.
+
+## Tried by someone who did not write it
+
+### The arguments, against the code
+
+| Argument | Verdict |
+|---|---|
+| `Panel.isGuardedBy` | **Right for fixed voters, and wrong while one of five is replaced.** A quorum without a seat could then lack two of the old voters. [Mended](bugs/newcomers-vote-let-a-quorum-avoid-the-guards.md), and `GuardsTest` counts the rule out. Our first guess was a change from five voters to four, but votes are only ever swapped |
+| `honoursCore` | **Holds.** It asks all of the same two sets of which a guard needs any, so that is true also where two seats share an address, and for a stored core of five gateways |
+| `decideByWitnesses` | **Holds.** A voucher counts only with the promised term, and its log is read after it. A promise may be used again by other guards, since it has already stopped every earlier leader |
+| `withoutTheLongest` | **The rule holds, and its wiring did not.** It could be given answers from before the promise, against point 2. [Mended](bugs/restart-left-out-logs-by-stale-answers.md) |
+| `Farewell` | **Holds,** also with clones and other voters. An original that stops after its clone has rejoined may still say its word, but its next life is then the second after it. Other voters need the keeper, which hears of all lives from whoever changes them back. A recovery behind the keeper's back could revive a word, but the manual demands that absent gateways are stopped |
+| No core among five gateways | **Holds.** Every quorum without a core was allowed before one was named, and no guard relies on one that the log does not have |
+| The jury's margin | **Holds within the assumptions, and is a real price.** With four workers and one failed disk, bcc05fe3 outlasted a juror that is put back with the gateway, and this does not. Only the number of witnesses shows which case holds |
+| The first stop | **Right,** as a choice |
+| The second | **Right.** It shows that one of the two must stop, and not which |
+| The third | **Right** for a catalog that is in that state, as long as all gateways may be resumed at once |
+
+**A lead that is left, by reading alone.** A drained gateway that still runs can be in a core, and so vouch with one seat while its log has both sets of voters. All three new voters may have gone on without both, since they need no core.
+The other two then remember, so a loss takes old disks under two of them in turn, behind a cut. The rule of bcc05fe3 reads the same. We did not try it, and `GuardsTest` leaves that pairing out. To close it, a gateway's answer must tell the new voters from the old.
+
+### Real processes
+
+Each node had a network of its own. A client at each gateway created schemas and listed them, and each list had to have all that was confirmed or seen before it began. **None lacked one.** These ran on e047c204, on four busy cores, and each case ran once.
+
+| Gateways and workers | Changes and lists | Served again, and after how long | Rightly waited |
+|---|--:|---|---|
+| 3 and 0 | 370 and 369 | Beside a dead or paused gateway: an orderly restart of the leader, and two on old disks, 7 to 9 s after the start | An old disk with a stale word, and one whose word was at a keeper that lagged |
+| 3 and 2 | 637 and 641 | A leader that could not call its witnesses, 6 s. An old disk beside one gateway and one witness, 11 s | An old disk beside a gateway and a witness that lagged, also once the other witness answered |
+| 5 and 1 | 378 and 376 | The leader on an old disk beside two dead gateways, 7 s. Two old disks beside a leader that was cut off, 11 s | An old disk beside two gateways that lagged |
+
+**No handover was needless.** The lead stayed when the leader was cut from one witness, when both were paused for 8 s, and when they could not call the leader. Six cuts of the leader of 1 to 6 s each moved it twice.
+
+**With passwords,** the waiting page spoke TLS with the cluster's certificate, named no node on five paths, took a statement of 900 kB, and answered beside a stalled client. `weft sql` printed its reason, and the gateway served once the others were back.
+
+We did not try five gateways with two workers, failed disks, or a change of voters on real processes. The outside checker's run is [with the others](promise-checks.md#after-the-cures-for-the-catalogs-needless-stops), and the changed tests are judged in [another entry](testing.md#the-catalogs-changed-fault-tests-read-by-someone-who-did-not-change-them).

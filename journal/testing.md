@@ -375,6 +375,23 @@ Its last full collection had left 539 MB, which is less than it had survived sec
 
 **The write-off's test in `TableCommitterTest` is stricter, and has its old check back.** It had asked that no earlier version keep a record in the catalog. When write-offs began to keep the whole versions, it asked instead that just version 1 be kept. A second reader made the write-off keep a version with a lost file: the new check failed, and the old one passed, since it does not see pages. The old one still holds, so the test now has both.
 
+## The catalog's changed fault tests, read by someone who did not change them
+
+These changed with [the cures for needless stops](serving-with-the-nodes-that-are-up.md).
+
+| Change | Verdict |
+|---|---|
+| `aVoucherCountsOnlyOnceItHasPromised` replaces the test that all of the core must answer | **As strict.** Both guard against a leader that counts a forgotten acknowledgement, and the new rule also covers one outside the core. But the old rule was a pure function, and the new one rests on the order of calls, which nothing tested. `RejoinerTest` now does, and [failed](bugs/restart-left-out-logs-by-stale-answers.md) |
+| Three controls begin their searches at later seeds | **As strict.** Each must still fail within 2,000 seeds, at one that passes under all the rules |
+| Seed 8705 replaces 34676 among the stops after a dropped branch | **Weaker, and is repaired.** The test asked only for a recovery. On bcc05fe3, 34676 reached that stop, and 8705 does not. Nor did 5486, even then. The test now demands that very stop, with 4845, 49482 and 68574, and the other two seeds stay as stops between two branches. The search ran 76,000 ordinary schedules, of which four reached it and none failed |
+| `TestCluster.stop` drops the farewell | **As strict.** A stop leaves no word, as before, so the tests that use it for a kill meet the same rules. It also means that `GatewayChaosTest` never meets a farewell |
+| `Manual` needs both the old witnesses and the new, while a panel is only logged | **Narrower than the manual,** which does not say so. That is [the known issue](bugs/some-stops-cannot-be-told-from-a-loss.md). It does not excuse a keeper that names dead seats, since the promise is judged before the keeper acts, and that control fails |
+| `Manual` asks five gateways for five of seven | **Right.** It is the manual's own sentence |
+| `Manual` promises nothing if two gateways are rejoining, also outside its set | **Right,** by the manual's rule to restart one at a time. It takes "rejoining" from the product's gate, so it would excuse a gate that is wrongly slow. It also demands no service after a farewell, which only `AbsentGatewayTest` does |
+| The jury's schedule counts a jury that was odd when the snapshot was taken | **Right.** The assumption is about every jury since then. The control without that limit still loses a change |
+
+`Manual` is new, so no correction of it has weakened an older test.
+
 ## More schedules with sick nodes
 
 `keepsThemWhileNodesAreSickOrAway` failed on d4cf0914 with every promise kept: none of its 20 schedules any longer had a node take tiles over, which it demands as proof of its reach. With 4219f97a taken back, which measures spares again, it happens four times.

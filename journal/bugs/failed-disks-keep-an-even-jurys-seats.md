@@ -22,7 +22,7 @@ The reverted mend went by the verdict alone, so it would also have given up the 
 A juror that cannot save never vouched. It differs from a dead one only in that it can still object, and can be among "all have answered", as before. An even jury that is left with failed disks did outlast one forgetful juror, and an odd one does not: that margin goes, just as it goes with a death, and returns with the disk.
 In the model, four or six workers have one or two disks that fail now and then, and another juror is resumed with the gateway. If it forgets only where every jury since the snapshot was even, as the assumptions say, 20,000 schedules lost nothing, with 18,132 such lapses, and all served after those disks and a death.
 A first run lost a change in 1 of 5,000 (seed 1716), through a fault of the schedule: a snapshot just after a resume overlooked that the jury had five seats, and so let a juror forget under an odd one.
-If it may forget under an odd jury too, changes are lost, which the test demands as a control. Nobody else has checked this yet.
+If it may forget under an odd jury too, changes are lost, which the test demands as a control. [A second reader](../serving-with-the-nodes-that-are-up.md#tried-by-someone-who-did-not-write-it) agrees.
 
 **Cost.** That margin while a disk has failed, and five summonses a second to a juror that is sick but can save.
 

@@ -341,6 +341,7 @@ final class WitnessSchedule {
                 && witnessesRefuseAll
                 && world.events.containsKey("resumed as a leader")
                 && world.events.containsKey("dropped its unconfirmed entries")) {
+            world.note(world.gateways.getFirst(), "stopped after a dropped branch");
             return !all(one -> !one.memory.log.holds(world.confirmed.getLast().id()));
         }
         return forked && (!witnessesRemember || lapses.size() > 1 || !all(this::witnessesAgreeOn));

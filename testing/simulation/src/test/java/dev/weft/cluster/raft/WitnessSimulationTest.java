@@ -254,8 +254,15 @@ final class WitnessSimulationTest {
 
     /** Witnesses name the end of a false branch that its holders have dropped, which may have been confirmed for all that anyone knows. */
     @ParameterizedTest
-    @CsvSource({"4845", "5486", "8705"})
+    @CsvSource({"4845", "49482", "68574"})
     void aRecoveryEndsTheStopAfterADroppedBranch(long seed) {
+        assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE))
+                .containsKeys("stopped after a dropped branch", "recovered");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5486", "8705"})
+    void aRecoveryEndsTheStopBetweenTwoBranches(long seed) {
         assertThat(WitnessSchedule.run(seed, Plant.NONE, Breach.NONE)).containsKey("recovered");
     }
 
