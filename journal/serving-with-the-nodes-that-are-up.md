@@ -156,6 +156,9 @@ Each node had a network of its own. A client at each gateway created schemas and
 | 3 and 2 | 637 and 641 | A leader that could not call its witnesses, 6 s. An old disk beside one gateway and one witness, 11 s | An old disk beside a gateway and a witness that lagged, also once the other witness answered |
 | 5 and 1 | 378 and 376 | The leader on an old disk beside two dead gateways, 7 s. Two old disks beside a leader that was cut off, 11 s | An old disk beside two gateways that lagged |
 
+After the two mends, the cases with five gateways went the same way, with 380 changes. And among three, an original that stopped in order after its clone had confirmed more rightly waited at its next start, with 156.
+A farewell leaves no line in the log, so where a gateway waited we cannot show that its word had been said.
+
 **No handover was needless.** The lead stayed when the leader was cut from one witness, when both were paused for 8 s, and when they could not call the leader. Six cuts of the leader of 1 to 6 s each moved it twice.
 
 **With passwords,** the waiting page spoke TLS with the cluster's certificate, named no node on five paths, took a statement of 900 kB, and answered beside a stalled client. `weft sql` printed its reason, and the gateway served once the others were back.
