@@ -11,3 +11,5 @@
 **Cause.** The stream of zstd-jni remembers that a frame has ended until it next reads its source. If its last buffer holds one frame's end and the start of a cut one, the end of the file passes for a clean one.
 
 **Fix.** `ZstdFrames` drives the library's decoder itself, and ends only between frames. The test tries every cut, and was seen to fail with the library's stream.
+
+**A second tester** loaded five sound inputs, among them a pipe, empty and skippable frames and a window of 128 MB, and all were whole. Four damaged ones were refused, and so were four cut ones of gzip and bzip2.

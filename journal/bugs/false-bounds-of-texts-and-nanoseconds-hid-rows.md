@@ -14,3 +14,5 @@
 A commit that merges manifests leaves these bounds in place for other engines. The test was seen to fail on bcc05fe3.
 
 **Cost.** Filters on texts read the footer of each such file, where they skipped it. A manifest does not say who wrote it, so sound files of tables without floats pay that too.
+
+**A second tester** compared filters with full scans in 21 tables of PyIceberg. Long texts, emoji, bytes, UUIDs and decimals held. [Unsigned numbers](unsigned-number-of-an-added-file-was-negative.md) and [fixed bytes](iceberg-column-of-fixed-bytes-was-refused.md) did not.

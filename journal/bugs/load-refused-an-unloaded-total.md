@@ -12,3 +12,6 @@
 The test was seen to fail on bcc05fe3.
 
 **Cost.** A foreign file that quotes all texts, and has only odd names, is loaded with its total. The load's note still points that row out.
+
+**A second tester** loaded 69 variants of a file of CSV, as people and spreadsheets save or type them. None was misread. Eight were refused with their cause, a closing total among them.
+In seven a column stayed text as it was typed, or a spreadsheet's serial day a number. Two files that were joined [kept the second one's byte order mark](joined-files-byte-order-mark-became-data.md).

@@ -14,3 +14,5 @@
 The test was seen to fail on bcc05fe3.
 
 **Cost.** A wrong password beyond ASCII is hashed twice.
+
+**A second tester** tried eight passwords, some of which are also text in the other encoding, in both encodings and through the shell and the Python package. All 32 right offers signed in, and all 32 wrong ones were refused.

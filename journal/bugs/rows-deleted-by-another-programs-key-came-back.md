@@ -14,3 +14,5 @@ With any key, a delete that carries its whole row was skipped under a filter on 
 **Fix.** `DoubtfulMetrics` takes out all bounds of UUIDs, and all metrics of an equality delete but those of its keys. The test was seen to fail on bcc05fe3.
 
 **Cost.** A filter on a UUID skips no file of an Iceberg table. It still skips row groups.
+
+**A second tester** had Iceberg's library delete whole rows by keys of six types, with NULL, NaN and both zeros among them, in three formats and by two kinds of partition. All 174 answers from 29 tables were right.

@@ -15,3 +15,6 @@ Its cousins: a boolean beside floats became 1.0, a text beside bytes its UTF-8, 
 A column of objects is compared with Arrow's result whenever any place in it holds more than one class, or times. Masked values become NULL. The test was seen to fail on bcc05fe3.
 
 **A wrong guess.** A cast seemed enough for views at any depth. But Arrow 25 casts a list view whose offsets are out of order to empty lists, without an error. So lists are built from their lengths and flattened values.
+
+**A second tester** wrote about 85 odd inputs of Arrow, pandas, Polars and DuckDB: slices of nested arrays, mixed objects, and streams given twice. The package changed no value, and refused the rest.
+It cannot see what another library has already done: Polars' `to_arrow` turns objects into addresses, DuckDB exports its greatest `uhugeint` as -1, and a new reader around a spent one is empty. [`execute` rounded nanoseconds](execute-rounded-nanoseconds.md).

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import re
 import time
 import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping
@@ -18,6 +19,8 @@ _REFUSED_FOR_NOW = (429, 503)
 _LOST_BY_A_PROXY = (502, 504)
 _PAUSE_SECONDS = 0.1
 _TELLING_SECONDS = 2
+_FINE_TYPE = re.compile(r"time(stamp)?\(([7-9]|1\d)\)")
+_FINE_TIME = re.compile(r"\d\d:\d\d:\d\d\.\d{6}0*[1-9]")
 _SETTLE = "it took effect whole or not at all: send SETTLE WRITES, and look before you repeat it"
 
 
@@ -106,6 +109,7 @@ class Gateway:
         with contextlib.closing(self.replies(sql, {})) as replies:
             for reply in replies:
                 if reply.rows:
+                    _refuse_rounding(reply)
                     rows += RowMapperFactory().create(reply.columns, legacy_primitive_types=False).map(reply.rows)
         return rows
 
@@ -152,3 +156,12 @@ class Gateway:
             untrusted = "CERTIFICATE_VERIFY_FAILED" in str(failure)
             advice = "; give the cluster's with certificate=" if untrusted else ""
             raise GatewayLost(f"{trouble} at {self.url} ({cause}){advice}") from None
+
+
+def _refuse_rounding(reply: TrinoStatus) -> None:
+    """Trino's client would round a time to Python's microseconds, even into the next day or onto another key of its map."""
+    for at, column in enumerate(reply.columns):
+        if _FINE_TYPE.search(column["type"]) and any(_FINE_TIME.search(str(row[at])) for row in reply.rows):
+            raise Error(
+                f"the column {column['name']} has a time finer than Python's microseconds; cast it, or read it with arrow or pandas"
+            )

@@ -246,6 +246,13 @@ class Values(Case):
             self.assertEqual({moment.timestamp() for moment in (seen, element, key)}, {instants[n].timestamp()})
             self.assertEqual(db.execute("SELECT n FROM passes WHERE seen = ?", [seen]), [[n]])
 
+    def test_no_time_is_rounded_to_microseconds(self):
+        last = "TIMESTAMP '2026-12-31 23:59:59.999999999'"
+        for value in (last, f"MAP(ARRAY[{last}], ARRAY[1])", f"CAST({last} AS time(12))", f"{last} AT TIME ZONE 'UTC'"):
+            with self.assertRaisesRegex(weft.Error, "the column seen has a time finer"):
+                db.execute(f"SELECT {value} AS seen")
+        self.assertEqual(db.execute("SELECT TIMESTAMP '2026-12-31 23:59:59.999999000'")[0][0].microsecond, 999_999)
+
     def test_long_texts_may_lie_together(self):
         texts = [f"{n:04}" * 100_000 for n in range(700)] + ["short"] * 300_000
         self.assertEqual(db.write("documents", pyarrow.table({"body": texts})), len(texts))

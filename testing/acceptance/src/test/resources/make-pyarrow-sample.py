@@ -22,3 +22,12 @@ pq.write_table(table, "pyarrow-sample.parquet", row_group_size=2, store_schema=F
 
 twice = pa.array([[(1, 10), (2, 20), (1, 30)]], pa.map_(pa.int32(), pa.int32()))
 pq.write_table(pa.table({"m": twice}), "pyarrow-key-twice.parquet")
+
+instants = pa.array([-1, None, 1_772_366_400_123], pa.timestamp("ms", "UTC"))
+narrow = pa.table({
+    "id": pa.array([0, 1, 2], pa.int32()),
+    "size": pa.array([1, None, 4_000_000_000], pa.uint32()),
+    "seen": instants,
+    "visits": pa.ListArray.from_arrays([0, 2, 2, 3], instants),
+})
+pq.write_table(narrow, "pyarrow-narrow.parquet", store_schema=False)

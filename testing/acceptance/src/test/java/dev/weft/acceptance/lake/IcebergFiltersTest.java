@@ -8,6 +8,7 @@ import dev.weft.harness.Command;
 import dev.weft.harness.Distribution;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -645,6 +646,79 @@ final class IcebergFiltersTest {
             assertThat(sql.rows("SELECT c FROM %s WHERE %s".formatted(table, condition)))
                     .hasSize(1);
         }
+    }
+
+    @Test
+    void anAddedFileKeepsItsUnsignedNumbers() {
+        String table = withNarrowFile("size bigint");
+
+        assertThat(sql.column("SELECT size FROM %s ORDER BY id".formatted(table)))
+                .containsExactly(1L, null, 4_000_000_000L);
+        checkReads(table, "size > 5", "size = 1", "size = 4000000000", "size IS NULL");
+    }
+
+    @Test
+    void anAddedFileMayHaveItsInstantsInMilliseconds() {
+        String table = withNarrowFile("seen timestamp(6) with time zone, visits array(timestamp(6) with time zone)");
+        String early = "1969-12-31 23:59:59.999000 UTC";
+        String late = "2026-03-01 12:00:00.123000 UTC";
+
+        assertThat(sql.column("SELECT CAST(seen AS varchar) FROM %s ORDER BY id".formatted(table)))
+                .containsExactly(early, null, late);
+        assertThat(sql.column("SELECT array_join(CAST(visits AS array(varchar)), '|', '-') FROM %s ORDER BY id"
+                        .formatted(table)))
+                .containsExactly(early + "|-", "", late);
+        checkReads(table, "seen = TIMESTAMP '" + late + "'", "seen < TIMESTAMP '" + late + "'");
+    }
+
+    private static String withNarrowFile(String columns) {
+        String table = "t" + tables++;
+        sql.execute("CREATE TABLE %s (id integer, %s)".formatted(table, columns));
+        commitAsAnotherProgram("AddFile", table, narrowFile().toString(), "3");
+        return table;
+    }
+
+    private static Path narrowFile() {
+        return Path.of(Distribution.sourceRoot() + "/testing/acceptance/src/test/resources/pyarrow-narrow.parquet");
+    }
+
+    @Test
+    @KnownBug(value = "folders-name-hides-a-files-own-column", failsWith = "the file's own values")
+    void aFoldersNameDoesNotHideAColumnOfItsFile(@TempDir Path folder) throws IOException {
+        Files.copy(
+                narrowFile(),
+                Files.createDirectories(folder.resolve("t/size=1")).resolve("part.parquet"));
+        sql.execute("CREATE CATALOG named USING parquet WITH (location = 'file://%s')".formatted(folder));
+
+        assertThat(sql.column("SELECT size FROM named.main.t ORDER BY id"))
+                .as("the file's own values")
+                .containsExactly(1L, null, 4_000_000_000L);
+    }
+
+    @Test
+    void aVersionMayBeNumberedByItsTimeInMilliseconds() throws IOException {
+        String table = "t" + tables++;
+        sql.execute("CREATE TABLE %s (id integer)".formatted(table));
+        Files.copy(
+                dir.resolve(table + "/metadata/v1.metadata.json"),
+                Files.createDirectories(dir.resolve("timed/metadata")).resolve("v1767225600000.metadata.json"));
+
+        assertThat(sql.longValue("SELECT count(id) FROM timed")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PARQUET", "ORC", "AVRO"})
+    void aColumnOfFixedBytesIsReadAndChanged(String format) throws IOException {
+        String table = "t" + tables++;
+        sql.execute("CREATE TABLE %s (id integer, c varbinary, changed boolean) WITH (format = '%s')"
+                .formatted(table, format));
+        Path version = dir.resolve(table + "/metadata/v1.metadata.json");
+        Files.writeString(version, Files.readString(version).replace("\"binary\"", "\"fixed[2]\""));
+        sql.execute(
+                "INSERT INTO %s VALUES (0, X'6162', false), (1, X'FF00', false), (2, NULL, false)".formatted(table));
+
+        checkReads(table, "c = X'6162'", "c > X'7F00'");
+        checkChanges(table, "c = X'FF00'");
     }
 
     /** Iceberg's library takes the first pair for an empty range of keys. */

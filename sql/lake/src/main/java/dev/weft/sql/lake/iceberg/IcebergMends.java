@@ -23,6 +23,7 @@ import io.trino.plugin.iceberg.TypeConverter;
 import io.trino.plugin.iceberg.delete.DeleteFile;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
+import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.TupleDomain;
@@ -33,6 +34,7 @@ import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.Type;
 import io.trino.spi.type.TypeUtils;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -237,6 +239,39 @@ public final class IcebergMends {
             DoubtfulMetrics.drop(entry, manifest);
             return entry;
         });
+    }
+
+    @Fault(
+            is = "A table with a column of `fixed[n]` cannot be read",
+            cure = "Its bounds, and its values in Avro, are read as those of `binary`",
+            test = "`IcebergFiltersTest`")
+    @Mend("plugin/iceberg/IcebergTypes.convertIcebergValueToTrino")
+    public static Object fixedBytes(MethodHandle original, Object type, Object value) throws Throwable {
+        return original.invoke(type instanceof Types.FixedType ? Types.BinaryType.get() : type, value);
+    }
+
+    @Fault.SameAs("IcebergMends.fixedBytes")
+    @Mend("plugin/iceberg/IcebergAvroDataConversion.serializeToTrinoBlock")
+    public static void fixedBytesOfAvro(
+            MethodHandle original, Type type, org.apache.iceberg.types.Type stored, BlockBuilder out, Object value)
+            throws Throwable {
+        boolean isTakenForBinary = stored instanceof Types.BinaryType;
+        original.invoke(
+                type, stored, out, isTakenForBinary && value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value);
+    }
+
+    /** Trino needs the number only to name a service's next version, which a random part keeps apart anyway. */
+    @Fault(
+            is = "A version that is numbered by its time in milliseconds cannot be read",
+            cure = "A number beyond 32 bits counts as 0 there",
+            test = "`IcebergFiltersTest`")
+    @Mend("plugin/iceberg/IcebergUtil.parseVersion")
+    public static int numberOfVersion(MethodHandle original, String name) throws Throwable {
+        try {
+            return (int) original.invoke(name);
+        } catch (NumberFormatException _) {
+            return 0;
+        }
     }
 
     /** Trino shortens a long maximum and raises its last character, which may have no successor. */

@@ -93,6 +93,7 @@ public final class MendingAgent implements ClassFileTransformer {
             "ViewMends",
             "WindowMends",
             "WindowSums",
+            "WideningMends",
             "WriterMends",
             "ZoneMends");
 

@@ -12,6 +12,7 @@ import dev.weft.sql.spi.Mend;
 import io.trino.spi.type.Type;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
+import org.apache.parquet.column.ColumnDescriptor;
 
 /** Cures for the skipping of row groups in Parquet files, whose columns may be stored in another width than they are read in. */
 public final class ParquetMends {
@@ -37,21 +38,32 @@ public final class ParquetMends {
 
     /** Trino takes the bounds of a double for doubles, also in a file from the time when the column was a real. */
     @Fault(
-            is = "A file is called corrupt once its `real` is read as a `double`",
+            is =
+                    "A file is called corrupt once its `real` is read as a `double`, or its unsigned `integer` as a `bigint`",
             cure = "Its bounds are widened",
             test = "`IcebergFiltersTest`")
     @Mend("parquet/predicate/TupleDomainParquetPredicate.getDomain")
     public static Object valuesBetween(
-            MethodHandle original, Object column, Type type, List<?> lows, List<?> highs, boolean nulls, Object zone)
+            MethodHandle original,
+            ColumnDescriptor column,
+            Type type,
+            List<?> lows,
+            List<?> highs,
+            boolean nulls,
+            Object zone)
             throws Throwable {
-        return type == DOUBLE
+        return type == DOUBLE || (type == BIGINT && WideningMends.isUnsignedInt(column))
                 ? original.invoke(column, type, widened(lows), widened(highs), nulls, zone)
                 : original.invoke(column, type, lows, highs, nulls, zone);
     }
 
     private static List<Object> widened(List<?> bounds) {
         return bounds.stream()
-                .<Object>map(bound -> bound instanceof Float narrow ? (Object) narrow.doubleValue() : bound)
+                .<Object>map(bound -> switch (bound) {
+                    case Float narrow -> narrow.doubleValue();
+                    case Integer unsigned -> Integer.toUnsignedLong(unsigned);
+                    default -> bound;
+                })
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.sql.io.load.text;
 
+import static dev.weft.sql.io.load.text.CsvRecords.BYTE_ORDER_MARK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.airlift.slice.Slice;
@@ -15,8 +16,6 @@ import java.util.regex.Matcher;
 
 /** Cuts a stream into its header and pieces of whole records, holding one piece at a time. */
 public final class CsvCutter implements RecordCutter {
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-
     private static final int PREAMBLE_BYTES_MAX = 1 << 12;
 
     private final String file;

@@ -4,7 +4,7 @@ package dev.weft.sql.io.load.text;
 public final class CsvFields {
     private CsvFields() {}
 
-    /** The empty text needs them too, since an empty field is NULL. */
+    /** The empty text needs them too, since an empty field is NULL, and so does one whose beginning would pass for a byte order mark. */
     public static boolean needsQuotes(String text) {
         for (int at = 0; at < text.length(); at++) {
             char c = text.charAt(at);
@@ -12,7 +12,7 @@ public final class CsvFields {
                 return true;
             }
         }
-        return text.isEmpty();
+        return text.isEmpty() || text.charAt(0) == '\uFEFF';
     }
 
     public static String quoted(String text) {

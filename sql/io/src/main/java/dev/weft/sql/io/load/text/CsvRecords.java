@@ -9,6 +9,8 @@ import java.util.Arrays;
  * cannot disagree about a line break inside quotes.
  */
 public final class CsvRecords {
+    static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
     private static final int FIELDS_MAX = 100_000;
     private static final String OTHER_QUOTES =
             "; if the file quotes in another way, add --quotes none or --quotes backslash";
@@ -52,10 +54,10 @@ public final class CsvRecords {
         line = nextLine;
         fields = 0;
         lineBreaks = 0;
-        recordStart = position;
+        recordStart = afterMarks(position);
         flaw = null;
         endsInDoubt = false;
-        for (int start = position; ; ) {
+        for (int start = recordStart; ; ) {
             int end = isQuote(start) ? endOfQuoted(start) : endOfPlain(start);
             // A line feed may yet follow a carriage return.
             if (!endsFile && (end == length || end >= length - 2 && bytes[end] == '\r' && bytes[length - 1] == '\r')) {
@@ -195,6 +197,16 @@ public final class CsvRecords {
         if (flaw == null) {
             flaw = fault(String.valueOf(fields + 1), problem);
         }
+    }
+
+    /** Files that were joined end to end each bring their byte order mark, which is no part of a value. */
+    private int afterMarks(int start) {
+        int size = BYTE_ORDER_MARK.length;
+        int at = start;
+        while (at + size <= length && Arrays.equals(bytes, at, at + size, BYTE_ORDER_MARK, 0, size)) {
+            at += size;
+        }
+        return at;
     }
 
     private boolean isQuote(int at) {

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Recognises a header among the rows of CSV. Files that were joined end to end repeat it, perhaps after a byte order mark. */
+/** Recognises a header among the rows of CSV. Files that were joined end to end repeat it. */
 public final class HeaderNames {
     public enum Repeat {
         NONE,
@@ -19,8 +19,6 @@ public final class HeaderNames {
         SAME_ORDER,
         OTHER_ORDER
     }
-
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private final List<String> names;
     private final BitSet initials = new BitSet();
@@ -72,9 +70,7 @@ public final class HeaderNames {
         return hasText;
     }
 
-    /** Quotes that follow a byte order mark have been read as text. */
     private static String written(@Nullable Slice field) {
-        String text = field == null ? "" : field.toStringUtf8();
-        return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1).replaceFirst("^\"(.*)\"$", "$1") : text;
+        return field == null ? "" : field.toStringUtf8();
     }
 }

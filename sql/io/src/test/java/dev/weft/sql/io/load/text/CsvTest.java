@@ -59,6 +59,15 @@ final class CsvTest {
     }
 
     @Test
+    void theByteOrderMarkOfAJoinedFileIsNoPartOfItsFirstValue() throws IOException {
+        String joined = "a,b\nx,1\n\uFEFFx,2\n\uFEFF\uFEFF\"x,y\",3\n\"\uFEFFx\",4\n\uFEFF";
+        for (int pieceBytes = 20; pieceBytes < 60; pieceBytes++) {
+            assertThat(read(joined, pieceBytes, VARCHAR, BIGINT)).containsExactly("x|1", "x|2", "x,y|3", "\uFEFFx|4");
+        }
+        assertThat(CsvFields.needsQuotes("\uFEFFx")).isTrue();
+    }
+
+    @Test
     void readsValues() throws IOException {
         assertThat(value("-1.5e3", DOUBLE)).isEqualTo("-1500.0");
         assertThat(value("1.005", createDecimalType(5, 2))).isEqualTo("1.01");
