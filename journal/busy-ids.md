@@ -37,3 +37,10 @@ A stored model with a busy id takes three scans for a job's first spool, and one
 
 The tables do not show an id that only a join without equal keys, or the product of two joins makes busy. A pass notices it once its window or a pilot has that id, and changes its order there. Until then its counts lack the id,
 and across that change the bits may depend on how the iterations were divided, and `training_batch` may list the other order.
+
+## Tried by someone who did not write it
+
+On two real nodes, 2.2 million customers were joined with three million orders, with a tenth held out. After the fit one id got 1,100, 1,500, 2,400 and then 2,900 rows, which is 0.6 to 1.7 times the root.
+Each time one job of 700 iterations had the bits of two, of 5 and 695, and all twelve jobs were published. The count was an estimate within 0.2% for the first three, and exact for the last. No node was killed.
+
+The [id that two joins make busy](bugs/id-that-two-joins-make-busy-is-not-counted.md) did show: a night with a quarter of its labels NULL was published.

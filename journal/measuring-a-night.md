@@ -39,7 +39,7 @@ Two queries can be joined only at one snapshot. So if a view has changed in a wa
 | Evidence | Rule | Why |
 |---|---|---|
 | The job's last quarter of batches, at most 50 | The median is over 1.5 times a constant's loss, and three standard errors | The smoothed loss lags behind a short job, and dropout is in a batch's loss |
-| The three batches after the published version | Even the best is over 1.25 times a constant's, which that version had beaten | They are scored before they are learned. Looking at the job's own first batches would pass the second corrupt night |
+| The three batches after the published version | Even the best is over 1.25 times a constant's, and [that version's own](bugs/shrunk-labels-were-published-without-a-holdout.md) if it had not beaten that | They are scored before they are learned. Looking at the job's own first batches would pass the second corrupt night |
 | The rows of each class | Count and share have both fallen to a quarter of the published version's | The fit's counts would make a refit on a bad night the standard. A version keeps one character for each of 512 classes |
 
 A holdout by default was not built, since it changes the rows of every new model. So a result that has only learned its rows by heart is still published without one, and a quantile or a program of one's own is judged only by its classes.
@@ -58,3 +58,19 @@ We did not run the flights again. With `holdout_rows = 0` this one test still go
 | **The result must beat the constant by more than that share** | Chosen. Rows that are learned by heart can lower the loss by about their share, and no further |
 
 The rule rests if equal features have different labels in tonight's sample, and for holdouts that mean to divide copies.
+
+## Tried by someone who did not write it
+
+All on two real nodes, with tables of up to 30,000 rows, and one run of each.
+
+| Nights | Outcome |
+|---|---|
+| 21 sound ones without a holdout: weak and rare labels, a class weight of 100, three heavy tails and dropout, each after one iteration, one epoch, and on new rows | All published |
+| The tutorial's first model, small tables that were overfitted and then grew, and three refits without a holdout | All published |
+| A new class with 3%, 10% and 30% of the rows, after a refit, without a holdout | The last is withheld until a `PUBLISH`, though it is sound |
+| Amounts times 10, times 0.01, or all 0 | Withheld |
+| Amounts times 0.1 or 0.05, and a weak model's flipped labels | [Published, and now mended](bugs/shrunk-labels-were-published-without-a-holdout.md) |
+| Nine bad refits with a holdout: ids of many rows, a retyped id, a dropped join, a changed view, two in a row, flipped labels | All withheld |
+| Eight sound refits of those kinds | Six published. An id that became a text, and other units inside a view, "cannot be compared" and take a `PUBLISH` |
+
+The README's flights, faults and attached tables were not tried.

@@ -392,6 +392,21 @@ These changed with [the cures for needless stops](serving-with-the-nodes-that-ar
 
 `Manual` is new, so no correction of it has weakened an older test.
 
+## Changed tests of drawing and publishing, read by someone who changed none
+
+None is a fault test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `StagedSourcesTest.idsThatManyRowsShareAreNotDrawnBy` | The job must feed the busy id, where it had to fail | Justified, and stricter in that. **But it had lost its job after the refit,** which is back |
+| `VerdictsTest`, a sliding average | Its row has gone | Justified: it demanded the bug. Two new rows demand the opposite |
+| `VerdictsTest`, a view with a new filter | It is no longer published | As strict, and it records a cost: the refit is sound. Two other views must still be published |
+| `VerdictsTest.aRefittedVersionIsImportedByAModelOfItsOwnDefinition` | 300 iterations for 20, and a `PUBLISH` | Justified, since a class goes. The scores must still be equal, and the copy's job be published |
+| `ChangingModelsTest.viewsReturnAClassThatIsLongerThanAllBefore` | A `PUBLISH` | As strict for views. It no longer shows that a night with a common new class is published, which it now is not |
+| `feed/encoding.sql` | It names the version | The same answers are expected |
+| Three scripts of models | They expect the row of `RESTORE VERSION` | Stricter |
+| `DerivationsTest` | It calls the comparison that replaced the deleted one | The same two failures, with the same meanings |
+
 ## More schedules with sick nodes
 
 `keepsThemWhileNodesAreSickOrAway` failed on d4cf0914 with every promise kept: none of its 20 schedules any longer had a node take tiles over, which it demands as proof of its reach. With 4219f97a taken back, which measures spares again, it happens four times.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.weft.harness.Await;
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -261,6 +262,7 @@ final class StagedSourcesTest {
             sql.execute("UPDATE parcels SET id = '' WHERE day < 20");
             assertFeedsWholePass(sql, "parcels", "''");
             assertThat(sql.rows("ALTER MODEL m REFIT").toString()).doesNotContain("estimated from a sample");
+            sql.execute("TRAIN MODEL m FOR 1 ITERATION");
         }
     }
 
@@ -306,6 +308,31 @@ final class StagedSourcesTest {
             sql.execute("INSERT INTO pallets VALUES ('huge', 0, NULL, 3000)");
             sql.execute("TRAIN MODEL m TO VERSION 1");
             assertThat(objection(sql)).contains("20.0% of the rows for a NULL label");
+        }
+    }
+
+    /** No table has over 60 rows of the new id, and the source has 3,600. */
+    @Test
+    @KnownBug(value = "id-that-two-joins-make-busy-is-not-counted", failsWith = "the objection to the unlabelled rows")
+    void anIdThatTwoJoinsMultiplyIsCounted() {
+        try (Sql sql = staged.connect()) {
+            sql.execute(
+                    "CREATE TABLE crates AS SELECT n AS id, sin(n) AS x, n % 3 = 0 AS late FROM TABLE(sequence(1, 16000)) t(n)");
+            sql.execute("CREATE TABLE scans AS SELECT id, cos(id) AS t FROM crates");
+            sql.execute("CREATE TABLE stops AS SELECT id, cos(3 * id) AS wait FROM crates");
+            assertThat(create(
+                                    sql,
+                                    ", id = 'id') AS SELECT id, x, t, wait, late FROM crates JOIN scans USING (id) JOIN stops USING (id)")
+                            .toString())
+                    .contains("estimated from a sample");
+            sql.execute("INSERT INTO crates VALUES (0, 0, NULL)");
+            for (String table : List.of("scans", "stops")) {
+                sql.execute("INSERT INTO %s SELECT 0, cos(n) FROM TABLE(sequence(1, 60)) t(n)".formatted(table));
+            }
+            sql.execute("TRAIN MODEL m TO VERSION 1");
+            assertThat(objection(sql))
+                    .as("the objection to the unlabelled rows")
+                    .contains("for a NULL label");
         }
     }
 

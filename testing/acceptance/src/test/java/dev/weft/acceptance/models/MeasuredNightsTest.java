@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.harness.LocalCluster;
 import dev.weft.harness.Sql;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -142,6 +143,44 @@ final class MeasuredNightsTest {
         assertThat(nextObjection()).contains("no longer mean what they did");
         sql.execute("ALTER MODEL measured_m PUBLISH");
         assertThat(nextObjection()).isEmpty();
+    }
+
+    /** Tonight's constant loses less than the published version ever did. */
+    @Test
+    void labelsThatShrinkAreWithheldWithoutHeldOutRows() {
+        train("task = 'regression'", "x, z, 10 + 5 * x + gate AS y");
+        assertThat(nextObjection()).isEmpty();
+        sql.execute("UPDATE nights SET y = y / 4");
+
+        assertThat(nextObjection()).contains("no longer mean what they did");
+    }
+
+    @Test
+    void flippedLabelsAreWithheldThoughThePublishedVersionHardlyBeatAConstant() {
+        train("seed = 1", "x, z, id % 100 < 27 + 5 * x AS y");
+        assertThat(nextObjection()).isEmpty();
+        sql.execute("UPDATE nights SET y = NOT y");
+
+        assertThat(nextObjection()).contains("no longer mean what they did");
+    }
+
+    /** The label is a coin's toss, and the features tell the rows apart. */
+    @Test
+    @KnownBug(value = "rows-learned-by-heart-are-published", failsWith = "the loss on new rows")
+    void aResultThatHasOnlyLearnedItsRowsByHeartIsWithheldWithoutHeldOutRows() {
+        sql.execute("""
+                CREATE TABLE tosses AS SELECT id, transform(sequence(1, 40), k -> sin(1e0 * id * id * k + k)) AS x,
+                  from_big_endian_64(xxhash64(to_big_endian_64(id))) > 0 AS y
+                FROM TABLE(sequence(1, 2000)) t(id)""");
+        sql.run("CREATE OR REPLACE MODEL measured_m WITH (label = 'y') AS SELECT x, y FROM tosses WHERE id <= 200");
+
+        if (row(sql, "TRAIN MODEL measured_m TO VERSION 200").get("not_published_because") == null) {
+            assertThat(
+                            sql.doubleValue(
+                                    "SELECT log_loss FROM TABLE(evaluate('measured_m', TABLE(SELECT * FROM tosses WHERE id > 200)))"))
+                    .as("the loss on new rows")
+                    .isLessThan(1.5 * Math.log(2));
+        }
     }
 
     @ParameterizedTest

@@ -28,7 +28,7 @@ final class TrainingReview {
     /** A result may lose so many times what a constant does, since dropout and the last steps' noise are in a batch's loss. */
     private static final double TIMES_A_CONSTANT = 1.5;
 
-    /** The same for a version that had beaten the constant, on the first batches that came after it. */
+    /** The same for the published version, on the first batches that came after it. */
     private static final double TIMES_A_CONSTANT_AT_FIRST = 1.25;
 
     private static final int FIRST_ITERATIONS = 3;
@@ -108,12 +108,13 @@ final class TrainingReview {
      */
     private Optional<String> toFirstLosses(Version result, ConstantLoss constant) {
         return Versions.published(snapshot, model)
-                .filter(published -> hasBeaten(published, constant))
                 .flatMap(published ->
                         sortedLosses(result, published.number() + 1, published.number() + FIRST_ITERATIONS).stream()
                                 .findFirst()
-                                .filter(loss -> constant.isExceededBy(
-                                        loss, model.options().batchSize(), TIMES_A_CONSTANT_AT_FIRST))
+                                .filter(loss -> expectedOf(published, constant)
+                                        .filter(expected -> expected.isExceededBy(
+                                                loss, model.options().batchSize(), TIMES_A_CONSTANT_AT_FIRST))
+                                        .isPresent())
                                 .map(loss -> String.format(
                                         Locale.ROOT,
                                         "On the batches that came after it, the published version, %d, had a loss of %.4g against the %.4g of a constant, so the rows no longer mean what they did; mend them and RESTORE that version, or PUBLISH version %d",
@@ -121,6 +122,16 @@ final class TrainingReview {
                                         loss,
                                         constant.mean(),
                                         result.number())));
+    }
+
+    /** A weak version, or one whose labels have since shrunk, never beat tonight's constant. It is held to its own loss, which varies more. */
+    private Optional<ConstantLoss> expectedOf(Version published, ConstantLoss constant) {
+        return published
+                .smoothedLoss()
+                .map(Double::floatValue)
+                .map(own -> hasBeaten(published, constant)
+                        ? constant
+                        : new ConstantLoss(Math.max(own, constant.mean()), Math.max(own, constant.deviation())));
     }
 
     private List<Float> sortedLosses(Version version, long first, long last) {
