@@ -13,6 +13,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | Class | Bug | Id | State |
 |---|---|---|---|
 | LOSS | [Among five gateways and one witness, two old disks and a paused leader could undo a confirmed change](voucher-helped-a-leader-that-counted-lost-acknowledgements.md) |  | fixed |
+| LOSS | [While one of five gateways was replaced, a restart on an old disk could undo a confirmed change](newcomers-vote-let-a-quorum-avoid-the-guards.md) |  | fixed |
+| LOSS | [A gateway that had waited long could rejoin by logs from before the others' promise](restart-left-out-logs-by-stale-answers.md) |  | fixed |
 | WRONG | [A transaction's read by time had rows that its snapshot lacked](read-by-time-passed-its-transactions-snapshot.md) | D311 | fixed |
 | WRONG | [One statement's read by time had rows that its plain read lacked](statement-read-a-past-ahead-of-its-present.md) |  | fixed |
 | HANG | [Five gateways stayed stopped when the leader restarted beside a dead gateway and a dead worker](five-gateways-stopped-at-the-leaders-restart.md) | O306 | fixed |
@@ -283,6 +285,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [After an upgrade, a mended condition or key moved trained rows into the holdout](mended-condition-moved-held-out-rows.md) | M302 | fixed |
 | WRONG | [A routine got the code of an earlier one, whose callee took NULL otherwise](routine-got-the-code-of-another.md) |  | fixed |
 | WRONG | [Variants from arrays were given the room of others](variants-from-arrays-overran-their-room.md) |  | fixed |
+| WRONG | [After an upgrade with many views, a gateway served before they were bound](gateway-served-before-its-views-were-bound.md) |  | fixed |
+| WRONG | [In a `LATERAL`, a subquery of two columns without a match was not NULL](subquery-of-two-columns-in-a-lateral-was-not-null.md) |  | fixed |
+| WRONG | [A view picked other rows for a table function once a row's fields changed places](view-took-fields-by-place-in-a-functions-input.md) |  | fixed |
 | HOLE | [The address of a refusal answered for any statement](address-of-a-refusal-answered-for-any-statement.md) |  | fixed |
 | CRASH | [`optimize` of a table with very many files ended the gateway](optimize-of-many-files-ended-the-gateway.md) |  | fixed |
 | CRASH | [Folding the deletions of a table with wide rows ended the node](folding-wide-rows-ended-the-node.md) | I302 | fixed |
@@ -369,6 +374,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [`weft away` allowed a stop while a client still read its result](stop-did-not-wait-for-a-readers-last-reply.md) | E304 | fixed |
 | PROMISE | [`NEAREST` of a few filtered rows failed for memory beside a busy key](nearest-of-filtered-rows-failed-for-a-busy-key.md) | D308 | fixed |
 | PROMISE | [`NEAREST` of a few rows that no estimate finds fails for memory beside a busy key](nearest-of-uncounted-rows-fails-for-a-busy-key.md) | D308 | **open** |
+| PROMISE | [A view of very many fields of rows exceeds the planning budget](view-of-many-wide-rows-exceeds-the-planning-budget.md) |  | **open** |
 
 ## Stored files
 
@@ -560,6 +566,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Drift did not see an array go dead or swing further](drift-missed-a-changed-spread.md) | M314 | fixed |
 | WRONG | [Importance was measured on five rare rows](importance-missed-the-rare-rows.md) | H305 | fixed |
 | WRONG | [One empty array made a series of vectors](one-empty-array-made-a-series.md) | H306 | fixed |
+| WRONG | [An id that only two joins make busy is missing from a job's counts](id-that-two-joins-make-busy-is-not-counted.md) |  | **open** |
+| WRONG | [Without a holdout, a result that has only learned its rows by heart is published](rows-learned-by-heart-are-published.md) |  | **open** |
+| WRONG | [Labels that shrank were published without a holdout](shrunk-labels-were-published-without-a-holdout.md) |  | fixed |
 | PROMISE | [A window that slid over a joined table passed for a changed column](sliding-window-over-a-join-passed-for-a-change.md) |  | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored model's versions could name another job](restored-version-named-another-job.md) |  | fixed |
@@ -653,6 +662,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A trial kept the first biases and the calibration of other options](trial-kept-the-old-first-biases.md) |  | fixed |
 | PROMISE | [Drift did not see that all keys were new](drift-missed-new-keys.md) | H309 | fixed |
 | PROMISE | [A stored wide 8-bit model diverged after the upgrade](stored-wide-model-lost-its-room.md) | M310 | fixed |
+| PROMISE | [A strict limit can withhold the first job of a model of format 5](format-5-model-has-no-allowance-for-its-sample.md) |  | **open** |
 
 ## Loading, backups and attached catalogs
 
@@ -763,6 +773,10 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An Iceberg version with ten digits was passed over, and an old one was read](iceberg-version-of-ten-digits-was-passed-over.md) |  | fixed |
 | WRONG | [Rows that another program had deleted by key came back in an Iceberg table](rows-deleted-by-another-programs-key-came-back.md) |  | fixed |
 | WRONG | [A job read Iceberg files that were replaced under it](replaced-iceberg-file-went-unnoticed.md) | M311 | fixed |
+| WRONG | [Python's `execute` rounded nanoseconds](execute-rounded-nanoseconds.md) |  | fixed |
+| WRONG | [In an attached folder, a name such as `day=5` hides a file's own column `day`](folders-name-hides-a-files-own-column.md) |  | **open** |
+| WRONG | [The byte order mark of a joined file of CSV became part of a value](joined-files-byte-order-mark-became-data.md) |  | fixed |
+| WRONG | [A large unsigned number in a file that was added to an Iceberg table was negative](unsigned-number-of-an-added-file-was-negative.md) |  | fixed |
 | PROMISE | [A server that lists other ETags than it serves could not be read](server-with-two-tags-was-unreadable.md) |  | fixed |
 | WRONG | [The allowance for a server with two ETags passed the bytes of another file](guard-for-two-tags-passed-other-contents.md) |  | fixed |
 | WRONG | [`t_cdf(1, 1e16)` was 0.5](t-distribution-lost-its-digits.md) |  | fixed |
@@ -864,6 +878,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A repeated restore succeeded with a backup of the empty cluster](repeated-restore-took-an-empty-backup.md) |  | fixed |
 | PROMISE | [`--lost-files` cannot use the backup that a file came from](lost-files-cannot-use-the-backup-they-came-from.md) |  | **open** |
 | PROMISE | [A restore into a smaller gateway succeeded, and then no `INSERT` did](restore-filled-the-catalog-without-a-word.md) |  | fixed |
+| PROMISE | [An Iceberg table could not be read once a file with instants in milliseconds was added](added-file-with-instants-in-milliseconds-was-refused.md) |  | fixed |
+| PROMISE | [An Iceberg table with a column of `fixed[n]` could not be read](iceberg-column-of-fixed-bytes-was-refused.md) |  | fixed |
 
 ## Security
 
