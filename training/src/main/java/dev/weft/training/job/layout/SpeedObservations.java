@@ -81,14 +81,17 @@ public final class SpeedObservations {
     }
 
     /**
-     * The machines that were offered to the planner, at the speeds to expect in the next iteration. Empty until most have
-     * shown one.
+     * The machines that were offered to the planner, at the speeds to expect in the next iteration. Empty until most of
+     * those with tiles have shown one.
      */
     public synchronized Optional<List<Machine>> forecast() {
         List<OptionalDouble> speeds = IntStream.range(0, estimates.size())
                 .mapToObj(this::expectedFlops)
                 .toList();
-        if (2 * speeds.stream().filter(OptionalDouble::isPresent).count() <= speeds.size()) {
+        long withTiles = IntStream.range(0, speeds.size())
+                .filter(nodeAssignment.plan().layout()::hasTiles)
+                .count();
+        if (2 * speeds.stream().filter(OptionalDouble::isPresent).count() <= withTiles) {
             return Optional.empty();
         }
         List<Machine> machines = new ArrayList<>(nodeAssignment.machines());

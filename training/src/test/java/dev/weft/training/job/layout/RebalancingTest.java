@@ -350,6 +350,22 @@ final class RebalancingTest {
     }
 
     @Test
+    void reviewsGoOnWhenAShiftLeavesHalfOfTheNodesWithoutTiles() {
+        nodes.forEach(node -> offer(node, AMPLE_BYTES));
+        List<NodeProcessId> both = clusterPlanner.workers().subList(0, 2);
+        AttemptLayout first = layoutController.assign(
+                narrowModel("block = 32, layout = pipeline"), -1, both, List.of(), Optional.empty());
+        Run run = new Run(first, 1);
+        run.iterate(1, 40);
+        assertThat(layoutController.review(first, HOUR, 0)).containsInstanceOf(LayoutController.Shift.class);
+        run.assignment = first.assignment();
+        assertThat(run.assignment.plan().layout().hasTiles(1)).isFalse();
+
+        run.iterate(60, 40);
+        assertThat(layoutController.review(first, HOUR, 30_000)).containsInstanceOf(LayoutController.Reassign.class);
+    }
+
+    @Test
     void aLaggardThatHasRecoveredIsTakenBack() {
         AttemptLayout first = sit(Optional.empty());
         NodeProcessId laggard = first.assignment().workers().get(SLOW);
