@@ -1072,6 +1072,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A search of a trained program failed only at its end](search-of-a-trained-program-failed-at-its-end.md) |  | fixed |
 | PROMISE | [A slow iteration was thrown away while its nodes computed](slow-iteration-was-begun-again.md) | I304 | fixed |
 | PROMISE | [The third death under its scan failed `CREATE MODEL`](third-death-failed-a-fit.md) | M315 | fixed |
+| PROMISE | [A job whose shift left most nodes without tiles was never reviewed again](job-with-most-nodes-idle-was-never-reviewed.md) |  | fixed |
 
 ## Limits
 
