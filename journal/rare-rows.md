@@ -80,3 +80,11 @@ All have the calibration too, and we did not measure the changes apart in Weft.
 - [Categories have no remedy](bugs/categories-tell-rare-rows-apart.md). With five positives each, the last row is worse than a constant after ten epochs.
 - Words with 255 rows or more are never hidden from a model that is drawn by class, since its counters stop there.
 - The tables of the benchmarks were not run again. Of those, only lending_club has a label under a tenth.
+
+## Tried by someone who did not write it
+
+This try had one node, which cannot train. So it compared only what `CREATE MODEL` chooses with bcc05fe3's choice, for 12 labels and 22 columns of text. No loss, prediction, refit or drift was measured.
+Three models that bcc05fe3 had created showed the same recipe after the upgrade, and labels without a rare class kept their bins.
+
+- [Remarks beside many stock phrases become keys](bugs/stock-phrases-turn-remarks-into-keys.md).
+- A small third class sizes the model for the two common ones too. In 100,000 rows, one of 0.13% takes a number from 195 bins to 8, and sets `embedding_epsilon` to 0.01. One of 0.08% is under 100 rows, and changes nothing. What that costs the common classes is still to be measured.
