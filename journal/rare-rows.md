@@ -83,8 +83,15 @@ All have the calibration too, and we did not measure the changes apart in Weft.
 
 ## Tried by someone who did not write it
 
-This try had one node, which cannot train. So it compared only what `CREATE MODEL` chooses with bcc05fe3's choice, for 12 labels and 22 columns of text. No loss, prediction, refit or drift was measured.
-Three models that bcc05fe3 had created showed the same recipe after the upgrade, and labels without a rare class kept their bins.
+On two nodes, with new tables, beside bcc05fe3. Three things got worse, and are open:
 
+- [Keys that carry the risk of a rare label are not learned](bugs/risky-keys-of-a-rare-label-are-not-learned.md).
+- [A small third class blunts the common ones](bugs/small-class-blunts-the-common-ones.md).
 - [Remarks beside many stock phrases become keys](bugs/stock-phrases-turn-remarks-into-keys.md).
-- A small third class sizes the model for the two common ones too. In 100,000 rows, one of 0.13% takes a number from 195 bins to 8, and sets `embedding_epsilon` to 0.01. One of 0.08% is under 100 rows, and changes nothing. What that costs the common classes is still to be measured.
+
+Five models of bcc05fe3 predicted the same bits after the upgrade, and trained 20 more iterations to the same bits.
+A class weight of 100 gave a loss of 0.50, where bcc05fe3 had 2.09 after two epochs. It stayed better than a constant through refits to 20, 1 and 100, and through `'equal'` and back, at 0.85 to 1.23 of the true rate.
+A stored model that had learned its rows by heart was not cured by an epoch under `'auto'`.
+
+`drift` raised no false alarm in 220 comparisons of keys, texts and arrays. Its one alarm was for a set of keys that did grow. But the index of a heavy-tailed array reached 4.3 on the fitted rows themselves and 24 on like ones, so go by `drifted`.
+Not tried: class weights with ids drawn before a join, searches, and faults.

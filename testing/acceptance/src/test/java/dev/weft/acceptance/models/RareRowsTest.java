@@ -125,6 +125,34 @@ final class RareRowsTest {
     }
 
     @Test
+    @KnownBug(value = "risky-keys-of-a-rare-label-are-not-learned", failsWith = "the risk of a risky key")
+    void keysThatCarryTheRiskOfARareLabelAreLearned() {
+        makeTable(
+                "cards",
+                100_000,
+                "'k' || CAST(abs(id) % 3000 AS varchar) AS card",
+                "IF(abs(id) % 100 = 0, 0.6e0, 0.001e0)");
+        train("cards", "card, y", "", 2);
+        assertThat(
+                        sql.doubleValue(
+                                "SELECT avg(probabilities[2]) FROM TABLE(predict('scarce', TABLE(SELECT * FROM cards WHERE id < 0 AND p > 0.5)))"))
+                .as("the risk of a risky key")
+                .isGreaterThan(0.3);
+    }
+
+    @Test
+    @KnownBug(value = "small-class-blunts-the-common-ones", failsWith = "the mean error")
+    void aSmallThirdClassLeavesTheOthersTheirBins() {
+        makeTable("waves", 100_000, uniform(1) + " AS x", "0.5 + 0.45 * sin(120 * x)");
+        train("waves", "x, IF(id % 500 = 0, 'c', IF(y, 'b', 'a')) AS y", "", 2);
+        assertThat(
+                        sql.doubleValue(
+                                "SELECT avg(abs(probabilities[2] - p)) FROM TABLE(predict('scarce', TABLE(SELECT * FROM waves WHERE id < 0)))"))
+                .as("the mean error")
+                .isLessThan(0.08);
+    }
+
+    @Test
     void firstTimeKeysGetTheirOwnRisk() {
         makeTable(
                 "orders",

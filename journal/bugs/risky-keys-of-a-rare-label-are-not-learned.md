@@ -1,0 +1,23 @@
+# Keys that carry the risk of a rare label are not learned
+
+- **Area:** models
+- **Class:** WRONG
+- **State:** open
+- **Found by:** a tester of [the fix](words-told-rare-rows-apart.md), before its release
+- **Reproduction:** none
+- **Test:** `RareRowsTest.keysThatCarryTheRiskOfARareLabelAreLearned`
+- **Known issue:** With a rare label, a new model may learn nothing from keys that have a few dozen rows each, however risky they are. Set `rare_key_rows = 8` and `embedding_epsilon = 0`, and use a `holdout` with `patience`.
+
+**How it showed.** In 100,000 rows, 30 of 3,000 keys had a risk of 60% and the others 0.1%. The default model was published with a constant's loss, 0.0396. bcc05fe3 has 0.0157 after two epochs.
+
+**Cause.** [Two remedies for learning by heart](../rare-rows.md#words-and-keys) hide such a key in most rows and slow its vector, whatever its labels say.
+
+**What was tried.** Only the options, with one seed each. Their effect on keys that say nothing was not measured.
+
+| `rare_key_rows` | `embedding_epsilon` | 2 epochs | 10 |
+|---|---|--:|--:|
+| Default | Default | 0.0396 | 0.0396 |
+| 8 | Default | 0.0374 | 0.0154 |
+| Default | 0 | 0.0387 | 0.0190 |
+| 8 | 0.001 | 0.0146 | |
+| 8 | 0 | 0.0160 | |
