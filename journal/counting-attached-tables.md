@@ -12,4 +12,9 @@
 
 Only a fit counts, and only the tables on which the decision depends. The stages of a job go by the pins' estimates, since any plan gives the same rows.
 
-**What is left.** A query that reads one table at two versions has both counted as the one that was looked up last. A table with a damaged file is estimated.
+**What is left.** A table with a damaged file is estimated.
+
+## Tried by someone who did not write it
+
+A grouping, a union, a table with deleted rows and one with a pruned file gone were all counted or estimated, and trained.
+[A table that was read at two versions](bugs/table-at-two-versions-gave-other-bits.md) had both counted as one, and so other bits than their copies. That had been noted here as left, and is mended.

@@ -407,6 +407,12 @@ None is a fault test.
 | Three scripts of models | They expect the row of `RESTORE VERSION` | Stricter |
 | `DerivationsTest` | It calls the comparison that replaced the deleted one | The same two failures, with the same meanings |
 
+## The test of a long early iteration, read by someone who did not change it
+
+The nodes of `JobStateMachineTest.anEarlyIterationThatTakesFarLongerThanPlannedEndsAtLast` now report no arithmetic. **That is justified, and as strict.** With arithmetic, its six discarded attempts were [the bug](bugs/slow-iteration-was-begun-again.md), and another test now demands one attempt there.
+The 40 minutes and all assertions are as they were, and the old rule for giving up never looked at arithmetic, so the doubling is tested as before. The case is real too, since only finished products are reported.
+Nothing tested arithmetic that goes on for long and then stops. `JobStateMachineTest.aSlowIterationIsGivenUpAMinuteAfterItsLastArithmetic` now does.
+
 ## More schedules with sick nodes
 
 `keepsThemWhileNodesAreSickOrAway` failed on d4cf0914 with every promise kept: none of its 20 schedules any longer had a node take tiles over, which it demands as proof of its reach. With 4219f97a taken back, which measures spares again, it happens four times.

@@ -11,6 +11,6 @@
 
 **Cause.** The rows of the id's table decide a model's sample and order. They came from the connector's statistics, which for Iceberg leave out pruned files and include deleted rows. A folder has none.
 
-**Fix.** A fit [counts the attached tables](../counting-attached-tables.md) that decide. The guarantee has no exception any more. The finder's case now holds, but the test was not run without the fix.
+**Fix.** A fit [counts the attached tables](../counting-attached-tables.md) that decide. The guarantee has no exception any more. The finder's case now holds. On bcc05fe3 the test at first failed only for the Parquet folder. Its condition now rules out three files of four, and it fails there for Iceberg.
 
 **Cost.** A fit of a join or a grouping with an `id` runs one count for each such table. A new model of a large folder is now drawn first, and so has other bits than in the last release. A stored model keeps its order until a refit.

@@ -14,3 +14,5 @@
 **Fix.** An attempt stands still only if no node has reported more arithmetic for as long. Beside a stuck node the others soon have none left. The test of [the doubling](long-early-iteration-never-ended.md) now has nodes that report none, and is otherwise as it was. The test fails without the fix.
 
 **Cost.** A node that crawls is left only by the judge's verdict. A change of leader still begins a new attempt.
+
+**A second tester.** By reading, only a finished product adds arithmetic, so a paused or stuck node cannot keep an attempt open. `JobStateMachineTest.aSlowIterationIsGivenUpAMinuteAfterItsLastArithmetic` shows that bound. No crawling node was tried on real processes. [A change of leader](each-new-leader-begins-a-slow-iteration-again.md) has a test.

@@ -14,3 +14,5 @@
 **Fix.** They share `Retries`, for which a try does not count if a node came or went during it, up to twenty in all. Eleven plain tries would also do, but would delay the error of an outage as many times. The test fails without the fix.
 
 **Cost.** A fit to all rows still begins again at each fault.
+
+**A second tester.** The finder's case holds: on four nodes, `CREATE MODEL` was still running after four deaths of workers under its scan. It was not awaited to its end. [What is left](each-fault-begins-a-fit-again.md) has a test.

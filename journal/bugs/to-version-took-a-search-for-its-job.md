@@ -11,6 +11,6 @@
 
 **Cause.** Only the active job's target was compared, which for a search is its budget.
 
-**Fix.** A search is passed over, so the statement is refused as beside any other job. The finder's case now holds, but the test was not run without the fix.
+**Fix.** A search is passed over, so the statement is refused as beside any other job. The finder's case now holds, and the test fails on bcc05fe3.
 
 **Cost.** None.

@@ -81,7 +81,7 @@ final class StagedSourcesTest {
         assertThat(trained(staged, model)).as(model).isEqualTo(expected.join());
     }
 
-    /** The condition rules out half of the files, and the deleted rows would double the sample's stride. */
+    /** The condition rules out most of the files, and the deleted rows would double the sample's stride. */
     @Test
     void attachedTablesGiveTheBitsOfTheirStoredCopies(@TempDir Path lake) throws IOException {
         try (Sql sql = staged.connect()) {
@@ -91,7 +91,7 @@ final class StagedSourcesTest {
             }
             sql.execute("""
                     CREATE TABLE iceberg.main.hampers WITH (partitioning = ARRAY['part']) AS
-                    SELECT id, sin(id) AS x, sin(id) > 0.1 AS late, id % 2 AS part FROM UNNEST(sequence(1, 9000)) t(id)""");
+                    SELECT id, sin(id) AS x, sin(id) > 0.1 AS late, id % 4 AS part FROM UNNEST(sequence(1, 9000)) t(id)""");
             sql.execute("DELETE FROM iceberg.main.hampers WHERE id % 3 = 0");
             sql.execute("CREATE TABLE iceberg.main.heats AS SELECT id, cos(id) AS t FROM iceberg.main.hampers");
             for (String schema : List.of("main", "parquet.main")) {
@@ -111,6 +111,28 @@ final class StagedSourcesTest {
             sql.execute("DROP MODEL m");
             sql.execute("DROP CATALOG iceberg");
             sql.execute("DROP CATALOG parquet");
+        }
+    }
+
+    @Test
+    void aTableThatIsReadAtTwoVersionsGivesTheBitsOfTheirCopies(@TempDir Path lake) {
+        try (Sql sql = staged.connect()) {
+            sql.execute("CREATE CATALOG grown USING iceberg WITH (location = '%s')".formatted(lake));
+            String rows = "SELECT id, sin(id) AS x, sin(id) > 0.1 AS late FROM UNNEST(sequence(%d, %d)) t(id)";
+            sql.execute("CREATE TABLE grown.main.flasks AS " + rows.formatted(1, 3000));
+            sql.execute("CREATE TABLE old_flasks AS TABLE grown.main.flasks");
+            Object first = sql.value("SELECT snapshot_id FROM grown.main.\"flasks$refs\"");
+            sql.execute("INSERT INTO grown.main.flasks " + rows.formatted(3001, 9000));
+            sql.execute("CREATE TABLE flasks AS TABLE grown.main.flasks");
+
+            String model =
+                    ", id = 'id', holdout = 0.2) AS SELECT id, n.x, o.x AS was, n.late FROM %s n LEFT JOIN %s o USING (id)";
+            List<Object> stored = trained(staged, model.formatted("flasks", "old_flasks"));
+            String older = "grown.main.flasks FOR VERSION AS OF " + first;
+            assertThat(trained(staged, model.formatted("grown.main.flasks", older)))
+                    .isEqualTo(stored);
+            sql.execute("DROP MODEL m");
+            sql.execute("DROP CATALOG grown");
         }
     }
 

@@ -235,6 +235,24 @@ final class AttachedSourcesTest {
         }
     }
 
+    @Test
+    void aFolderThatCanNoLongerBeListedNeitherFailsAJobNorHidesAChange() throws IOException {
+        Path mount = Files.createDirectories(dir.resolve("moraine"));
+        sql.execute("CREATE CATALOG moraine USING iceberg WITH (location = '%s')".formatted(mount));
+        sql.execute("CREATE TABLE moraine.main.linked AS " + ROWS.formatted(1, 400));
+        create("linked", "moraine.main.linked");
+        sql.run("TRAIN MODEL linked TO VERSION 2");
+        Path file = Path.of(URI.create((String) sql.value("SELECT max(\"$path\") FROM moraine.main.linked")));
+
+        Files.createSymbolicLink(mount.resolve("linked/latest"), file);
+        String batch = "SELECT * FROM TABLE(training_batch('linked', 1))";
+        assertThat(sql.rows(batch)).hasSize(32);
+
+        FileTime written = Files.getLastModifiedTime(file);
+        Files.setLastModifiedTime(Files.write(file, Files.readAllBytes(file)), written);
+        assertThatThrownBy(() -> sql.run(batch)).hasMessageContaining("has been changed");
+    }
+
     private static void create(String model, String table) {
         sql.run("""
                 CREATE MODEL %s TRANSFORM (*, site * 2 AS twice) WITH (label = 'late', id = 'id', holdout = 0.2, batch_size = 32, hidden = ARRAY[8])

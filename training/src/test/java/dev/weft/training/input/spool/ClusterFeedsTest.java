@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.executor.ScratchException;
+import dev.weft.knownbugs.KnownBug;
 import dev.weft.store.OpenLease;
 import dev.weft.training.input.BatchReader;
 import dev.weft.training.input.Feed;
@@ -245,6 +246,22 @@ final class ClusterFeedsTest {
         };
         assertThatThrownBy(this::fit).hasMessageContaining("full");
         assertThat(table.scans).isEqualTo(3);
+    }
+
+    @Test
+    @KnownBug(value = "each-fault-begins-a-fit-again", failsWith = "A node has restarted")
+    void aFitGetsOnBetweenFaultsThatAreCloserThanItsScanIsLong() {
+        start(100_000, row -> row);
+        table.rowsRead = 0;
+        table.afterEachScan = () -> {
+            if (table.rowsRead > 0.75 * table.rows) {
+                table.rowsRead = 0;
+                cluster.nodes.add(cluster.cluster.addNode());
+                throw new ClusterException("A node has restarted");
+            }
+        };
+        fit();
+        assertThat(spec.encoding().rows()).isEqualTo(table.rows);
     }
 
     private void start(int rows, IntUnaryOperator values) {

@@ -4,6 +4,7 @@ import static dev.weft.training.job.control.JobGoal.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.cluster.health.Ailment;
+import dev.weft.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -58,6 +59,30 @@ final class JobStateMachineTest {
         world.runToTheEnd();
         assertThat(world.committed()).isEqualTo(2);
         assertThat(world.attempt).isOne();
+    }
+
+    @Test
+    @KnownBug(value = "each-new-leader-begins-a-slow-iteration-again", failsWith = "the commits in six terms")
+    void aSlowIterationOutlastsChangesOfLeader() {
+        World world = new World(3, ENDLESS);
+        world.initializationMillis = 55_000;
+        for (int term = 0; term < 6; term++) {
+            world.runFor(40_000);
+            world.changeLeader(ENDLESS);
+        }
+        assertThat(world.commits).as("the commits in six terms").isNotEmpty();
+    }
+
+    @Test
+    void aSlowIterationIsGivenUpAMinuteAfterItsLastArithmetic() {
+        World world = new World(3, ENDLESS);
+        world.initializationMillis = 40 * 60_000;
+        world.runFor(300_000);
+        world.reportsArithmetic = false;
+        world.runFor(59_000);
+        assertThat(world.attempt).isOne();
+        world.runFor(10_000);
+        assertThat(world.attempt).isEqualTo(2);
     }
 
     @Test

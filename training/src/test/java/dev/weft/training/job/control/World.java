@@ -93,7 +93,7 @@ final class World {
 
     private final Judge judge = new Judge();
     private final Map<String, String> accusations = new HashMap<>();
-    private final JobStateMachine jobStateMachine;
+    private JobStateMachine jobStateMachine;
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::at).thenComparingLong(Timer::order));
     private Optional<DriverCommand.Commit> checked = Optional.empty();
@@ -116,6 +116,11 @@ final class World {
     void tell(DriverEvent event) {
         jobStateMachine.handle(event, now).forEach(this::obey);
         afterEachEvent.run();
+    }
+
+    /** Another gateway takes the job over. The nodes go on until it tells them otherwise. */
+    void changeLeader(JobGoal goal) {
+        jobStateMachine = new JobStateMachine(goal, true);
     }
 
     JobStatus status() {

@@ -4,6 +4,7 @@ import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.FileIterator;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
+import io.trino.filesystem.TrinoInputFile;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.IOException;
@@ -73,6 +74,17 @@ public final class EntityTags implements ExecutionInterceptor {
         }
         check.run();
         return result;
+    }
+
+    /** Asks for one file, without a listing. It has a tag only on a mount, since a server may list another than it serves. */
+    public static FileEntry lookAt(TrinoFileSystem files, Location file) throws IOException {
+        var answers = new Answers(SdkHttpMethod.GET, file.path(), new HashSet<>());
+        FileEntry entry = ScopedValue.where(READ, answers).call(() -> {
+            TrinoInputFile input = files.newInputFile(file);
+            input.newInput().close();
+            return new FileEntry(file, input.length(), input.lastModified(), Optional.empty());
+        });
+        return with(answers.tags().stream().findFirst(), entry);
     }
 
     /** Notes the tag of a file on a mount, if this thread is {@link #reading} it. */

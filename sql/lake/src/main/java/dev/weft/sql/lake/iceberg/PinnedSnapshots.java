@@ -86,6 +86,7 @@ record PinnedSnapshots(ConnectorMetadata present, BiFunction<ConnectorSession, S
                 throw pins.broken(name, "its file %s has been changed".formatted(file));
             }));
         });
+        pins.tellVersionsBy(table -> ((IcebergTableHandle) table).getSnapshotId());
         return at(pin, latest);
     }
 

@@ -7,7 +7,6 @@ import dev.weft.sql.lake.folder.StoreReads;
 import io.trino.filesystem.FileEntry;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoFileSystem;
-import io.trino.filesystem.TrinoInputFile;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import java.io.FileNotFoundException;
@@ -76,7 +75,7 @@ record SnapshotFiles(TableMetadata table, TrinoFileSystem files) {
         return named;
     }
 
-    /** One listing serves for the files in the table's folder. Any others are asked for one by one, and have no tags. */
+    /** One listing serves for the files in the table's folder. Any others are asked for one by one. */
     private Map<String, FileEntry> find(Collection<String> addresses) {
         Optional<Map<String, FileEntry>> listed = listing();
         Map<String, FileEntry> found = new HashMap<>();
@@ -96,7 +95,7 @@ record SnapshotFiles(TableMetadata table, TrinoFileSystem files) {
         return found;
     }
 
-    /** Is empty if the keys may read files, but not list them. */
+    /** Is empty if the keys may read files, but not list them, or if the folder holds a symbolic link. */
     private Optional<Map<String, FileEntry>> listing() {
         Map<String, FileEntry> byPath = new HashMap<>();
         return ifAllowed(
@@ -109,10 +108,7 @@ record SnapshotFiles(TableMetadata table, TrinoFileSystem files) {
     }
 
     private Optional<FileEntry> lookAt(Location file) {
-        return ifAllowed(file, () -> {
-            TrinoInputFile input = files.newInputFile(file);
-            return new FileEntry(file, input.length(), input.lastModified(), Optional.empty());
-        });
+        return ifAllowed(file, () -> EntityTags.lookAt(files, file));
     }
 
     private static <T> Optional<T> ifAllowed(Location place, LakeFolder.Work<T> work) {

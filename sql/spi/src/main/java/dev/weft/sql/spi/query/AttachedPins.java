@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -36,7 +37,8 @@ public final class AttachedPins {
     private final Map<String, Map<String, String>> used = new ConcurrentHashMap<>();
     private final Map<String, Pin> tables = new ConcurrentHashMap<>();
     private final Map<CatalogSchemaTableName, String> marks = new ConcurrentHashMap<>();
-    private final Map<CatalogSchemaTableName, ConnectorTableHandle> lookedUp = new ConcurrentHashMap<>();
+    private final Map<CatalogSchemaTableName, List<ConnectorTableHandle>> lookedUp = new ConcurrentHashMap<>();
+    private final Map<String, Function<ConnectorTableHandle, Object>> versionsIn = new ConcurrentHashMap<>();
     private final List<Runnable> checks = new CopyOnWriteArrayList<>();
 
     public AttachedPins(InternalQuery query) {
@@ -73,9 +75,12 @@ public final class AttachedPins {
         return Optional.ofNullable(tables.get(name.toString())).map(Pin::rows);
     }
 
-    /** An attached table as the query has looked it up, before any condition was applied. */
-    public Optional<ConnectorTableHandle> whole(CatalogSchemaTableName name) {
-        return Optional.ofNullable(lookedUp.get(name));
+    /** An attached table at the version that a scan reads, before any condition was applied. */
+    public Optional<ConnectorTableHandle> whole(CatalogSchemaTableName name, ConnectorTableHandle scanned) {
+        Function<ConnectorTableHandle, Object> version = versionsIn.getOrDefault(name.getCatalogName(), _ -> "");
+        return lookedUp.getOrDefault(name, List.of()).stream()
+                .filter(table -> version.apply(table).equals(version.apply(scanned)))
+                .findFirst();
     }
 
     /** Throws if the query, which has ended, may have read something else than was pinned. */
@@ -129,7 +134,13 @@ public final class AttachedPins {
 
         /** Notes a table for {@link #whole}. */
         public void found(SchemaTableName name, ConnectorTableHandle table) {
-            lookedUp.put(new CatalogSchemaTableName(catalog, name), table);
+            lookedUp.computeIfAbsent(new CatalogSchemaTableName(catalog, name), _ -> new CopyOnWriteArrayList<>())
+                    .add(table);
+        }
+
+        /** Notes how {@link #whole} tells apart the versions of a table, of which a query may read several. */
+        public void tellVersionsBy(Function<ConnectorTableHandle, Object> version) {
+            versionsIn.put(catalog, version);
         }
 
         /** Whether an earlier analysis has pinned the table. */

@@ -184,7 +184,9 @@ public record StageSources(OpenScopes scopes, PlannerContext planner, StatsCalcu
             List<PlanNode> rows = new ArrayList<>(List.of(new ValuesNode(ids.getNextId(), 0)));
             double known = 0;
             for (TableScanNode scan : scans) {
-                Optional<TableHandle> attached = pins().whole(nameOf(scan)).map(scan.getTable()::withConnectorHandle);
+                Optional<TableHandle> attached = pins().whole(
+                                nameOf(scan), scan.getTable().connectorHandle())
+                        .map(scan.getTable()::withConnectorHandle);
                 if (attached.isPresent()) {
                     rows.add(new TableScanNode(
                             ids.getNextId(),
