@@ -569,6 +569,9 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An id that only two joins make busy is missing from a job's counts](id-that-two-joins-make-busy-is-not-counted.md) |  | **open** |
 | WRONG | [Without a holdout, a result that has only learned its rows by heart is published](rows-learned-by-heart-are-published.md) |  | **open** |
 | WRONG | [Labels that shrank were published without a holdout](shrunk-labels-were-published-without-a-holdout.md) |  | fixed |
+| WRONG | [Keys that carry the risk of a rare label are not learned](risky-keys-of-a-rare-label-are-not-learned.md) |  | **open** |
+| WRONG | [A small class blunts the common ones](small-class-blunts-the-common-ones.md) |  | **open** |
+| WRONG | [Stock phrases turn the remarks beside them into keys](stock-phrases-turn-remarks-into-keys.md) |  | **open** |
 | PROMISE | [A window that slid over a joined table passed for a changed column](sliding-window-over-a-join-passed-for-a-change.md) |  | fixed |
 | WRONG | [A restore broke a step of the provisional update in half](restore-broke-a-provisional-step.md) | C4 | fixed |
 | WRONG | [A restored model's versions could name another job](restored-version-named-another-job.md) |  | fixed |
@@ -880,6 +883,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A restore into a smaller gateway succeeded, and then no `INSERT` did](restore-filled-the-catalog-without-a-word.md) |  | fixed |
 | PROMISE | [An Iceberg table could not be read once a file with instants in milliseconds was added](added-file-with-instants-in-milliseconds-was-refused.md) |  | fixed |
 | PROMISE | [An Iceberg table with a column of `fixed[n]` could not be read](iceberg-column-of-fixed-bytes-was-refused.md) |  | fixed |
+| PROMISE | [Sound Iceberg files counted as changed once their folder could not be listed](unlisted-iceberg-files-counted-as-changed.md) |  | fixed |
 
 ## Security
 
@@ -998,6 +1002,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [Attached tables gave other bits than their stored copies](attached-tables-gave-other-bits-than-their-copies.md) | F305 | fixed |
 | WRONG | [Many rare classes made the held-out loss far too high](rare-classes-weighed-too-much-in-a-held-out-sample.md) | F304 | fixed |
 | WRONG | [`TO VERSION` took a search for its own job](to-version-took-a-search-for-its-job.md) | M306 | fixed |
+| WRONG | [An Iceberg table that was read at two versions gave other bits than their copies](table-at-two-versions-gave-other-bits.md) |  | fixed |
 | HANG | [A restart threw a job's sampling away, so under a rolling restart it never ended](restart-threw-the-sampling-away.md) | B201, B202 | fixed |
 | PROMISE | [A lost piece of a scan was listed as lost data](lost-piece-passed-for-lost-data.md) | | fixed |
 | LOSS | [A stopped search committed a version with one copy, or threw its trials away](stopped-search-committed-one-copy.md) | X3, X10 | fixed |
@@ -1073,6 +1078,8 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | PROMISE | [A slow iteration was thrown away while its nodes computed](slow-iteration-was-begun-again.md) | I304 | fixed |
 | PROMISE | [The third death under its scan failed `CREATE MODEL`](third-death-failed-a-fit.md) | M315 | fixed |
 | PROMISE | [A job whose shift left most nodes without tiles was never reviewed again](job-with-most-nodes-idle-was-never-reviewed.md) |  | fixed |
+| PROMISE | [Each fault begins a fit to all rows again](each-fault-begins-a-fit-again.md) |  | **open** |
+| PROMISE | [Each new leader begins a slow iteration again](each-new-leader-begins-a-slow-iteration-again.md) |  | **open** |
 
 ## Limits
 
