@@ -8,7 +8,7 @@
 - **Test:** `RareRowsTest.keysThatCarryTheRiskOfARareLabelAreLearned`
 - **Known issue:** With a rare label, a new model may learn nothing from keys that have a few dozen rows each, however risky they are. Set `rare_key_rows = 8` and `embedding_epsilon = 0`, and use a `holdout` with `patience`.
 
-**How it showed.** In 100,000 rows, 30 of 3,000 keys had a risk of 60% and the others 0.1%. The default model was published with a constant's loss, 0.0396. bcc05fe3 has 0.0157 after two epochs.
+**How it showed.** In 100,000 rows, 30 of 3,000 keys had a risk of 60% and the others 0.1%. The default model was published with a constant's loss, 0.0396. bcc05fe3 has 0.0157 after two epochs. A like table with no other column was withheld.
 
 **Cause.** [Two remedies for learning by heart](../rare-rows.md#words-and-keys) hide such a key in most rows and slow its vector, whatever its labels say.
 

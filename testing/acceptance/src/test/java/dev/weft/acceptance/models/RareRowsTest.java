@@ -132,10 +132,12 @@ final class RareRowsTest {
                 100_000,
                 "'k' || CAST(abs(id) % 3000 AS varchar) AS card",
                 "IF(abs(id) % 100 = 0, 0.6e0, 0.001e0)");
-        train("cards", "card, y", "", 2);
+        sql.run(
+                "CREATE OR REPLACE MODEL scarce WITH (label = 'y', id = 'id') AS SELECT id, card, y FROM cards WHERE id >= 0");
+        sql.run("TRAIN MODEL scarce TO VERSION 782");
         assertThat(
                         sql.doubleValue(
-                                "SELECT avg(probabilities[2]) FROM TABLE(predict('scarce', TABLE(SELECT * FROM cards WHERE id < 0 AND p > 0.5)))"))
+                                "SELECT avg(probabilities[2]) FROM TABLE(predict(model => 'scarce', input => TABLE(SELECT * FROM cards WHERE id < 0 AND p > 0.5), version => 782))"))
                 .as("the risk of a risky key")
                 .isGreaterThan(0.3);
     }
