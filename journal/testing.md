@@ -566,3 +566,14 @@ The [twelfth](runs/20270110T173624-night-9af2b44.json) had `--threads 4`, and so
 
 The live heaps now keep their limit. Resident memory grows by a half to a third of what it did, and we have not split it into its parts. **We do not know why the disks grew,** which they did not in the eleventh night. Read every eight minutes, their total rose evenly to 1,382 MB, was 1,518 once in the last quarter, and ended at 1,406.
 All 14,456 answers that could be checked were right, 26 statements were never answered, and the bits equalled the quiet run's up to the last version, 54,364.
+
+## What the first suite after bcc05fe3 found
+
+It ran beside other work, at a load of 40 to 145.
+
+| Test | Cause | What was done |
+|---|---|---|
+| `LaggardTest` | [A bug](bugs/job-with-most-nodes-idle-was-never-reviewed.md) | Mended |
+| `StuckWorkTest`, a schedule over a source that has outgrown the memory | The schedule tried five times, and each try ran the query three times, for 11 s each. That passed the test's 180 s | A query that exceeds a limit is now tried twice in a row. The test is unchanged |
+| `FeedFaultsTest`, scoring beside a dead holder | Its model of one iteration is now withheld, [as intended](measuring-a-night.md#without-held-out-rows) | It names the version. Its faults and assertions are unchanged. Nobody else has read that change |
+| `StagedSourcesTest`, `ScriptsTest` | Two tests made a table of one name, and a script mixed two kinds of argument | Mended |

@@ -86,7 +86,8 @@ final class FeedFaultsTest {
                 .as("sums must travel between tiles")
                 .isPositive();
         StoredNetwork network = new StoredNetwork(sql, "wide", 1, 2, 4201, 4099, 1);
-        String predict = "SELECT x, y, prediction FROM TABLE(predict('wide', TABLE(points))) ORDER BY x";
+        String predict =
+                "SELECT x, y, prediction FROM TABLE(predict(model => 'wide', version => 1, input => TABLE(points))) ORDER BY x";
         // In 8 bits a weight takes one byte of the cache's 45 MB, and this model has 51 million.
         sql.execute("""
                 CREATE MODEL rounded WITH (label = 'z', task = 'regression', standardize_label = false, hidden = ARRAY[4201, 4099, 4111, 4127], optimizer = 'sgd',

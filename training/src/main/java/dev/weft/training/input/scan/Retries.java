@@ -3,6 +3,7 @@ package dev.weft.training.input.scan;
 import dev.weft.cluster.base.ClusterException;
 import dev.weft.cluster.membership.Membership;
 import dev.weft.cluster.membership.NodeReport;
+import dev.weft.training.input.SuspectFailure;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -23,13 +24,18 @@ public record Retries(Membership membership) {
                 Set<String> now = processes();
                 unexplained = now.equals(before) ? unexplained + 1 : 0;
                 before = now;
-                if (unexplained == UNEXPLAINED_TRIES_MAX
+                if (unexplained >= unexplainedTriesMax(e)
                         || tries == TRIES_MAX
                         || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
             }
         }
+    }
+
+    /** No fault is behind an exceeded limit, and each such try fills a node's memory. */
+    private static int unexplainedTriesMax(ClusterException failure) {
+        return failure instanceof SuspectFailure suspect && suspect.isOverALimit() ? 2 : UNEXPLAINED_TRIES_MAX;
     }
 
     private Set<String> processes() {
