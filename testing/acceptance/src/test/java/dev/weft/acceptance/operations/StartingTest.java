@@ -88,9 +88,9 @@ final class StartingTest {
     @Test
     void aGatewayOfAnotherProtocolIsRefused() throws IOException {
         try (var gateway = new ServerSocket(ports.first() + 200, 8, InetAddress.getLoopbackAddress())) {
-            Thread.startVirtualThread(() -> greetAsVersion(9, gateway));
+            Thread.startVirtualThread(() -> greetAsVersion(10, gateway));
             assertThat(node("port = " + (ports.first() + 1)).err())
-                    .contains("it speaks protocol version 9, and this node 8");
+                    .contains("it speaks protocol version 10, and this node 9");
         }
     }
 
