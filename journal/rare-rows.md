@@ -8,7 +8,7 @@ A label of 0.5% in 300,000 rows has 1,600 positives. Bins, the hiding of keys an
 ## What a row is worth
 
 `RareClasses.worthOfARow` is five times the smallest class over the average one, and at most 1. For two classes that is ten times the share, so a label of a tenth or more keeps its bits.
-A class of under 100 rows counts only together with the other small ones, lest a stray row cost a model its bins. Bins and `rare_key_rows` go by rows times that worth. We tried no other factor.
+A class of under 100 rows counts only together with the other small ones, lest a stray row cost a model its bins. Bins, and `rare_key_rows` of words, go by rows times that worth. We tried no other factor.
 
 ## Class weights
 
@@ -23,6 +23,8 @@ The reported loss is weighted back, as for any thinned batch. It applies to a ra
 A model that cannot fit the truth, such as a linear one, now spends its error as an unweighted one would. We did not measure that.
 
 ## Words and keys
+
+What follows still holds for words. For keys it [hid a strong risk](bugs/risky-keys-of-a-rare-label-are-not-learned.md), and most of it was undone.
 
 We had expected hiding by the smallest class to be enough, and were wrong. These are one seed in NumPy, with the default recipe, on 100,000 rows with 0.7% positives.
 Each cell has the loss on new rows, and predicted over actual. *Leak* has 25 words a text, of which one raises the risk tenfold. A constant's loss is 0.0433, and the least possible 0.0401.

@@ -13,3 +13,5 @@
 **Cause.** `RareClasses.worthOfARow` goes by the smallest class of 100 rows or more.
 
 **What was tried.** Nothing yet. Going by the mean of all classes but the largest would mend it, but may let the small class be learned by heart again.
+
+**A fix that failed.** Sizing by the mean of the classes beside the largest made `aRareClassBesideAThinnedAndACommonOneIsPredictedAtItsRate` worse than a constant. That is the worse fault, so it was taken out again.

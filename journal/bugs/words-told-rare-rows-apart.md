@@ -12,4 +12,6 @@
 
 **Fix.** With a rare class, vectors get a large epsilon, and `rare_key_rows` goes by that class. [Rare rows](../rare-rows.md) has the figures. The test fails on bcc05fe3.
 
+For keys [most of that was undone](risky-keys-of-a-rare-label-are-not-learned.md).
+
 **Cost.** Vectors are learned more slowly. Stored models keep their recipe.

@@ -51,6 +51,9 @@ public record ClassDrawing(
     /** About the gradient of so many rare rows. It fades as the class grows beyond that worth. See journal/rare-rows.md. */
     private static final double EPSILON_IN_ROWS = 2.56;
 
+    /** A key may carry all the risk in a few dozen rows, which the epsilon of words would take ten epochs to learn. */
+    private static final double KEYS_MOVE_FASTER_BY = 10;
+
     private static final double WORTH_FOR_FULL_EPSILON = 0.07;
 
     private static final int DECAY_MIN = 4;
@@ -160,7 +163,8 @@ public record ClassDrawing(
             return Map.of();
         }
         double rarity = Math.min(1, WORTH_FOR_FULL_EPSILON / worth);
-        double epsilon = rarity * rarity * EPSILON_IN_ROWS / options.batchSize();
+        double inRows = encoding.texts().isEmpty() ? EPSILON_IN_ROWS / KEYS_MOVE_FASTER_BY : EPSILON_IN_ROWS;
+        double epsilon = rarity * rarity * inRows / options.batchSize();
         return Map.of(OptimizerOptions.EMBEDDING_EPSILON, new BigDecimal(epsilon, new MathContext(2)).doubleValue());
     }
 

@@ -125,7 +125,6 @@ final class RareRowsTest {
     }
 
     @Test
-    @KnownBug(value = "risky-keys-of-a-rare-label-are-not-learned", failsWith = "the risk of a risky key")
     void keysThatCarryTheRiskOfARareLabelAreLearned() {
         makeTable(
                 "cards",

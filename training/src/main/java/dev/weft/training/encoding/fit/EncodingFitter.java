@@ -117,17 +117,15 @@ public final class EncodingFitter {
                 new ColumnReporter(profile, knownCounts).reports(features, target),
                 roles.hasWeight() ? Optional.of(column(roles.weight()).name()) : Optional.empty(),
                 true,
-                IntStream.range(0, roles.crossed().size())
-                        .mapToObj(index -> cross(index, worthOfARow))
-                        .toList(),
+                IntStream.range(0, roles.crossed().size()).mapToObj(this::cross).toList(),
                 SampleWeights.exponentFor(profile.largestWeight()));
     }
 
-    private Cross cross(int index, double worthOfARow) {
+    private Cross cross(int index) {
         List<String> names = profile.roles().crossed().get(index).stream()
                 .map(position -> column(position).name())
                 .toList();
-        return new Cross(names, profile.combinationsOf(index), options.maskRate(), options.rareRows(worthOfARow));
+        return new Cross(names, profile.combinationsOf(index), options.maskRate(), options.rareRows(1));
     }
 
     private SourceColumn column(int position) {

@@ -213,7 +213,7 @@ record FeatureFitter(SourceColumn column, SourceProfile.Summary summary, long ro
                         .map(this::keyWeights),
                 (newcomers ? 0 : options.maskRate()) + nullRate,
                 nullRate,
-                options.rareRows(newcomers ? 1 : worthOfARow));
+                options.rareRows(words ? worthOfARow : 1));
     }
 
     private Feature.KeyWeights keyWeights(BagSummary bags) {
