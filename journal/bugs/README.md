@@ -569,7 +569,7 @@ LOSS is confirmed data that is lost, WRONG a wrong answer, and HOLE a security h
 | WRONG | [An id that only two joins make busy is missing from a job's counts](id-that-two-joins-make-busy-is-not-counted.md) |  | **open** |
 | WRONG | [Without a holdout, a result that has only learned its rows by heart is published](rows-learned-by-heart-are-published.md) |  | **open** |
 | WRONG | [Labels that shrank were published without a holdout](shrunk-labels-were-published-without-a-holdout.md) |  | fixed |
-| WRONG | [Keys that carry the risk of a rare label are not learned](risky-keys-of-a-rare-label-are-not-learned.md) |  | **open** |
+| WRONG | [Keys that carry the risk of a rare label are not learned](risky-keys-of-a-rare-label-are-not-learned.md) |  | fixed |
 | WRONG | [A small class blunts the common ones](small-class-blunts-the-common-ones.md) |  | **open** |
 | WRONG | [Stock phrases turn the remarks beside them into keys](stock-phrases-turn-remarks-into-keys.md) |  | **open** |
 | PROMISE | [A window that slid over a joined table passed for a changed column](sliding-window-over-a-join-passed-for-a-change.md) |  | fixed |
