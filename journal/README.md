@@ -150,6 +150,7 @@ current ones are in the [benchmarks](../docs/benchmarks.md). If you read only fi
 | How we know | |
 |---|---|
 | [The fixes since 377fade0](the-fixes-since-377fade0.md) | How many bugs were fixed, which remain, what was tried for each, and what it cost |
+| [The fixes since bcc05fe3](the-fixes-since-bcc05fe3.md) | What is open without a test, and the leads that nobody has shown |
 | [An account of the fixes](the-fixes.md) | The same for the fixes after ad0d0f4c |
 | [Wrong by default](wrong-by-default.md) | The wrong results of default settings: what is left, what was checked, and what it cost |
 | [Losses without a fix](losses-without-a-fix.md) | The arguments that the last losses cannot be mended, and which of them other readers accepted |

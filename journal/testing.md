@@ -577,3 +577,5 @@ It ran beside other work, at a load of 40 to 145.
 | `StuckWorkTest`, a schedule over a source that has outgrown the memory | The schedule tried five times, and each try ran the query three times, for 11 s each. That passed the test's 180 s | A query that exceeds a limit is now tried twice in a row. The test is unchanged |
 | `FeedFaultsTest`, scoring beside a dead holder | Its model of one iteration is now withheld, [as intended](measuring-a-night.md#without-held-out-rows) | It names the version. Its faults and assertions are unchanged. Nobody else has read that change |
 | `StagedSourcesTest`, `ScriptsTest` | Two tests made a table of one name, and a script mixed two kinds of argument | Mended |
+
+`StartingTest` still expected protocol 8, and was mended too. That suite was ended before its last unit tests and its static checks, which then ran on a later commit.
