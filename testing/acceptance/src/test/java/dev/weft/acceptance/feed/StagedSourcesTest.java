@@ -339,15 +339,15 @@ final class StagedSourcesTest {
     void anIdThatTwoJoinsMultiplyIsCounted() {
         try (Sql sql = staged.connect()) {
             sql.execute(
-                    "CREATE TABLE crates AS SELECT n AS id, sin(n) AS x, n % 3 = 0 AS late FROM TABLE(sequence(1, 16000)) t(n)");
-            sql.execute("CREATE TABLE scans AS SELECT id, cos(id) AS t FROM crates");
-            sql.execute("CREATE TABLE stops AS SELECT id, cos(3 * id) AS wait FROM crates");
+                    "CREATE TABLE kegs AS SELECT n AS id, sin(n) AS x, n % 3 = 0 AS late FROM TABLE(sequence(1, 16000)) t(n)");
+            sql.execute("CREATE TABLE scans AS SELECT id, cos(id) AS t FROM kegs");
+            sql.execute("CREATE TABLE stops AS SELECT id, cos(3 * id) AS wait FROM kegs");
             assertThat(create(
                                     sql,
-                                    ", id = 'id') AS SELECT id, x, t, wait, late FROM crates JOIN scans USING (id) JOIN stops USING (id)")
+                                    ", id = 'id') AS SELECT id, x, t, wait, late FROM kegs JOIN scans USING (id) JOIN stops USING (id)")
                             .toString())
                     .contains("estimated from a sample");
-            sql.execute("INSERT INTO crates VALUES (0, 0, NULL)");
+            sql.execute("INSERT INTO kegs VALUES (0, 0, NULL)");
             for (String table : List.of("scans", "stops")) {
                 sql.execute("INSERT INTO %s SELECT 0, cos(n) FROM TABLE(sequence(1, 60)) t(n)".formatted(table));
             }
